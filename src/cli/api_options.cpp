@@ -53,6 +53,20 @@ Status validate_api_url(const std::string& url) {
   return {};
 }
 
+void add_incarnation_option(CLI::App& command, std::optional<Incarnation>& incarnation) {
+  command
+      .add_option_function<std::string>(
+          "--incarnation",
+          [&incarnation](const std::string& text) { incarnation = std::stoull(text, nullptr, 16); },
+          "Selects one of several matches with this id (default: the id's owner)")
+      ->check([](const std::string& text) {
+        return text.size() == 16 &&
+                       text.find_first_not_of("0123456789abcdefABCDEF") == std::string::npos
+                   ? std::string()
+                   : "must be 16 hexadecimal digits, but is " + quote_text(text);
+      });
+}
+
 CLI::App& add_api_command(CommandLine& command_line, CLI::App& parent, const std::string& name,
                           const std::string& description, ApiAction action) {
   const auto arguments = std::make_shared<ApiArguments>();

@@ -17,6 +17,9 @@ void add_api_access_options(CLI::App& command, ApiAccess& access);
 Result<ApiClientOptions> load_api_client_options(const ApiAccess& access);
 Status validate_api_url(const std::string& url);
 
+// --incarnation. `incarnation` must outlive `command`.
+void add_incarnation_option(CLI::App& command, std::optional<Incarnation>& incarnation);
+
 // One node's API, with the credentials for it.
 class ApiConnection {
  public:

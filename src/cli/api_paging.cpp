@@ -56,14 +56,20 @@ Status print_all_events(ApiConnection& api, ReadEventsRequest request, bool prin
            const Json& event : body["events"]) {
         text += (std::exchange(needs_comma, true) ? ",\n    " : "\n    ") + format_json(event);
       }
-      text +=
-          is_final ? fmt::format("\n  ],\n  \"is_last_page\": {}\n}}\n", page.is_last_page) : "";
+      text += is_final ? fmt::format(
+                             "\n  ],\n  \"is_last_page\": {},\n  \"may_lack_events\": {},\n"
+                             "  \"result_revision\": {}\n}}\n",
+                             page.is_last_page, page.may_lack_events, page.result_revision)
+                       : "";
     } else {
       text = format_response(response.body);
       text.erase(0, is_first_page ? 0 : text.find('\n') + 1);  // The table's heading.
     }
     fmt::print("{}", text);
     if (is_final) {
+      if (page.may_lack_events && !prints_json) {
+        fmt::print(stderr, "warning: the events may be incomplete; see `match result`\n");
+      }
       return {};
     }
     request.first_sequence = page.events.back().event.sequence + 1;

@@ -65,13 +65,16 @@ void add_mode_command(CommandLine& command_line, const std::string& name,
 
 void add_fleet_commands(CommandLine& command_line) {
   const auto match_id = std::make_shared<std::optional<std::string>>();
-  const auto print_status = [match_id](ApiConnection& api, bool prints_json) {
-    return *match_id ? print_response(api.call(GetMatchRequest{**match_id}), prints_json)
-                     : print_fleet_status(api, prints_json);
+  const auto incarnation = std::make_shared<std::optional<Incarnation>>();
+  const auto print_status = [match_id, incarnation](ApiConnection& api, bool prints_json) {
+    return *match_id
+               ? print_response(api.call(GetMatchRequest{**match_id, *incarnation}), prints_json)
+               : print_fleet_status(api, prints_json);
   };
-  add_api_command(command_line, command_line.get_root(), "status",
-                  "Show the workers of the cluster, or one match", print_status)
-      .add_option("match_id", *match_id, "Show this match instead of the workers");
+  CLI::App& status = add_api_command(command_line, command_line.get_root(), "status",
+                                     "Show the workers of the cluster, or one match", print_status);
+  status.add_option("match_id", *match_id, "Show this match instead of the workers");
+  add_incarnation_option(status, *incarnation);
   add_mode_command(command_line, "cordon",
                    "Make the node at --api-url take no new matches, and exit after its last");
   add_mode_command(command_line, "drain",

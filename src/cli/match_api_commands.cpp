@@ -33,6 +33,15 @@ RequestCommand<Request> add_request_command(CommandLine& command_line, const std
   if constexpr (requires { request->match_id; }) {
     command.add_option("match_id", request->match_id, "The match")->required();
   }
+  if constexpr (requires { request->incarnation; }) {
+    add_incarnation_option(command, request->incarnation);
+  }
+  if constexpr (requires { request->result_revision; }) {
+    command
+        .add_option("--result-revision", request->result_revision,
+                    "Fail if the result has another revision")
+        ->check(CLI::NonNegativeNumber.description(""));
+  }
   return {command, *request};
 }
 
@@ -47,10 +56,13 @@ std::string describe_parameters(const GameDefinition& game) {
 
 void add_create_command(CommandLine& command_line) {
   const auto [command, request] = add_request_command<CreateMatchRequest>(
-      command_line, "create", "Create a match; repeating the same command changes nothing");
+      command_line, "create",
+      "Create a match; with a match_id, repeating the command changes nothing");
   const GameDefinition& game = command_line.get_application().game;
   MatchSpec& spec = request.spec;
-  command.add_option("match_id", spec.match_id, "A new id; ids are never reused")->required();
+  command.add_option("match_id", spec.match_id, "A new id (default: a generated one)")
+      ->check(
+          [](const std::string& id) { return validate_identifier("match_id", id).get_message(); });
   command.add_option("--players", spec.player_capacity, "The most players")
       ->check(CLI::Range(std::size_t{1}, kMaxPlayerCount));
   command.add_option("--spectators", spec.spectator_capacity, "The most spectators")
@@ -90,9 +102,14 @@ void add_match_api_commands(CommandLine& command_line) {
   const auto send = add_request_command<SendCommandRequest>(command_line, "command",
                                                             "Pass a backend command to the game");
   send.command.add_option("command", send.request.command, "Text for the game")->required();
+  send.command.add_option("--command-id", send.request.command_id,
+                          "Apply the command once, however often it is sent with this id");
   const auto kick = add_request_command<KickPlayerRequest>(command_line, "kick", "Remove a player");
   kick.command.add_option("player_id", kick.request.player_id, "The player")->required();
   add_request_command<EndMatchRequest>(command_line, "end", "End a match");
+  const auto abort = add_request_command<AbortMatchRequest>(
+      command_line, "abort", "Abort a match, also one that cannot play");
+  abort.command.add_option("--reason", abort.request.reason, "Recorded in the match's end_reason");
   const auto events =
       add_request_command<ReadEventsRequest>(command_line, "events", "Print the saved events");
   events.command

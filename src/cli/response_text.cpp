@@ -38,11 +38,19 @@ std::string format_body(const std::monostate& /*body*/) { return {}; }
 std::string format_body(const MatchStatus& status) {
   const MatchSummary& summary = status.summary;
   Rows rows{{"match", summary.match_id},
+            {"incarnation", fmt::format("{:016x}", summary.incarnation)},
             {"phase", format_phase(summary)},
             {"term", std::to_string(summary.term)},
             {"primary", format_replica(summary.primary)}};
   for (const ReplicaEndpoint& standby : summary.standbys) {
     rows.push_back({"standby", format_replica(standby)});
+  }
+  for (const ReplicaEndpoint& witness : summary.witnesses) {
+    rows.push_back({"witness", format_replica(witness)});
+  }
+  if (summary.desired_voter_count > 0) {
+    rows.push_back(
+        {"voters", fmt::format("{} of {}", summary.count_voters(), summary.desired_voter_count)});
   }
   if (const auto& progress = status.progress) {
     rows.push_back({"tick", fmt::format("{} replicated, {} saved", progress->replicated_tick,
@@ -71,7 +79,7 @@ std::string format_body(const MatchPage& page) {
   return format_table(rows);
 }
 
-// One line per reason, because an etcd alarm affects every node.
+// One line per reason, because one cause can affect every node.
 std::string format_unready_reasons(const WorkerPage& page) {
   std::map<std::string, std::set<std::string>> nodes_by_reason;
   for (const WorkerStatus& worker : page.workers) {
@@ -115,7 +123,8 @@ std::string format_body(const WorkerPage& page) {
 std::string format_body(const IssuedToken& token) { return token.token + "\n"; }
 
 std::string format_body(const AppliedTick& applied) {
-  return fmt::format("applied at tick {}\n", applied.tick);
+  return fmt::format("applied at tick {}\n", applied.tick) +
+         (applied.reply.empty() ? "" : "reply: " + escape_text(applied.reply) + "\n");
 }
 
 std::string format_body(const EventPage& page) {
@@ -132,14 +141,19 @@ std::string format_body(const MatchResult& result) {
   Rows rows{{"phase", format_phase(result.phase, result.end_reason)},
             {"last tick", std::to_string(result.last_tick)},
             {"saved tick", std::to_string(result.saved_tick)},
-            {"result", escape_text(result.result)}};
+            {"result", escape_text(result.result)},
+            {"incarnation", fmt::format("{:016x}", result.incarnation)},
+            {"revision", std::to_string(result.result_revision)}};
   if (result.missing_event_count > 0) {
-    rows.push_back({"missing events", fmt::format("1 to {}", result.missing_event_count)});
+    rows.push_back({"missing events", fmt::format("up to {}", result.missing_event_count)});
   } else if (result.may_lack_events) {
     rows.push_back({"events", "may be incomplete"});
   }
   for (const std::string& node : result.missing_nodes) {
     rows.push_back({"no copy from", escape_text(node)});
+  }
+  for (const std::string& node : result.lost_nodes) {
+    rows.push_back({"copy lost on", escape_text(node)});
   }
   return format_table(rows);
 }

@@ -64,25 +64,21 @@ Status read_alternative(const Json& json, Variant& variant, JsonMapper::Mode mod
   return std::visit([&](auto& value) { return JsonMapper::read(json, value, mode); }, variant);
 }
 
-// A parameter becomes a number if the field's default value is one.
-Result<Json> read_query(const ControlRoute& route, const HttpRequest& request) {
-  const Json defaults = write_alternative(route.request);
+Result<Json> read_query(const HttpRequest& request) {
   Json fields = Json::object();
   for (const auto& [name, text] : request.query) {
     if (fields.contains(name)) {
       return make_error(StatusCode::kInvalidArgument, "the query parameter {} repeats",
                         quote_text(name));
     }
-    const bool is_number = defaults.contains(name) && defaults[name].is_number();
-    const Result<Json> number = parse_json(text);
-    fields[name] = is_number && number.is_ok() ? *number : Json(text);
+    fields[name] = text;
   }
   return fields;
 }
 
 Result<Json> read_request_fields(const ControlRoute& route, const HttpRequest& request) {
   if (route.method == "GET") {
-    return read_query(route, request);
+    return read_query(request);
   }
   if (!request.query.empty()) {
     return make_error(StatusCode::kInvalidArgument,
@@ -105,6 +101,7 @@ std::span<const ControlRoute> get_control_routes() {
       {"POST", "/v1/matches/{match_id}/commands", kAdmin, SendCommandRequest(), AppliedTick()},
       {"POST", "/v1/matches/{match_id}/kick", kAdmin, KickPlayerRequest(), AppliedTick()},
       {"POST", "/v1/matches/{match_id}/end", kAdmin, EndMatchRequest(), AppliedTick()},
+      {"POST", "/v1/matches/{match_id}/abort", kAdmin, AbortMatchRequest(), AppliedTick()},
       {"GET", "/v1/matches/{match_id}/events", kAdmin, ReadEventsRequest(), EventPage()},
       {"GET", "/v1/matches/{match_id}/result", kAdmin, GetResultRequest(), MatchResult()},
       {"POST", "/v1/matches/{match_id}/result/acknowledge", kAdmin, AcknowledgeResultRequest(),
@@ -146,7 +143,13 @@ HttpCall encode_control_request(const ControlRequest& request) {
     call.url.replace(call.url.find(kMatchIdSegment), kMatchIdSegment.size(),
                      escape_url_component(*match_id));
   }
-  const Json fields = write_alternative(request);
+  Json fields = Json::object();
+  for (const Json all_fields = write_alternative(request);
+       const auto& [name, value] : all_fields.items()) {
+    if (!value.is_null()) {
+      fields[name] = value;
+    }
+  }
   if (route.method != "GET") {
     call.body = format_json(fields);
     return call;
@@ -169,7 +172,9 @@ Result<ControlRequest> decode_control_request(const ControlRoute& route,
   }
   const Result<Json> fields = read_request_fields(route, http_request);
   TICKWIRE_RETURN_IF_ERROR(fields);
-  TICKWIRE_RETURN_IF_ERROR(read_alternative(*fields, request, JsonMapper::Mode::kReadStrictly));
+  TICKWIRE_RETURN_IF_ERROR(read_alternative(
+      *fields, request,
+      route.method == "GET" ? JsonMapper::Mode::kReadQuery : JsonMapper::Mode::kReadStrictly));
   return request;
 }
 

@@ -7,14 +7,27 @@
 namespace tickwire {
 
 template <class Value>
-  requires std::same_as<Value, GetMatchRequest> || std::same_as<Value, EndMatchRequest> ||
-           std::same_as<Value, GetResultRequest> || std::same_as<Value, AcknowledgeResultRequest> ||
-           std::same_as<Value, std::monostate>
+  requires std::same_as<Value, EndMatchRequest> || std::same_as<Value, std::monostate>
 void map_fields(JsonMapper& /*mapper*/, Value& /*value*/) {}
+
+template <class Request>
+  requires std::same_as<Request, GetMatchRequest> || std::same_as<Request, GetResultRequest>
+void map_fields(JsonMapper& mapper, Request& request) {
+  mapper.map_id("incarnation", request.incarnation);
+}
+
+inline void map_fields(JsonMapper& mapper, AcknowledgeResultRequest& request) {
+  mapper.map_id("incarnation", request.incarnation);
+  mapper.map("result_revision", request.result_revision);
+}
+
+inline void map_fields(JsonMapper& mapper, AbortMatchRequest& request) {
+  mapper.map("reason", request.reason);
+}
 
 inline void map_fields(JsonMapper& mapper, CreateMatchRequest& request) {
   MatchSpec& spec = request.spec;
-  mapper.map_required("match_id", spec.match_id);
+  mapper.map_optional_text("match_id", spec.match_id);
   mapper.map("build", spec.build);
   mapper.map("seed", spec.seed);
   mapper.map("player_capacity", spec.player_capacity);
@@ -40,6 +53,7 @@ inline void map_fields(JsonMapper& mapper, ListMatchesRequest& request) {
 
 inline void map_fields(JsonMapper& mapper, SendCommandRequest& request) {
   mapper.map_bytes("command", request.command, /*is_required=*/true);
+  mapper.map_optional_text("command_id", request.command_id);
 }
 
 inline void map_fields(JsonMapper& mapper, KickPlayerRequest& request) {
@@ -49,6 +63,8 @@ inline void map_fields(JsonMapper& mapper, KickPlayerRequest& request) {
 inline void map_fields(JsonMapper& mapper, ReadEventsRequest& request) {
   mapper.map("first_sequence", request.first_sequence);
   mapper.map("limit", request.limit);
+  mapper.map_id("incarnation", request.incarnation);
+  mapper.map("result_revision", request.result_revision);
 }
 
 inline void map_fields(JsonMapper& mapper, ListWorkersRequest& request) {
@@ -57,7 +73,7 @@ inline void map_fields(JsonMapper& mapper, ListWorkersRequest& request) {
 }
 
 inline const std::vector<std::string>& get_phase_names() {
-  static const std::vector<std::string> names{"running", "ended", "aborted"};
+  static const std::vector<std::string> names{"running", "ended", "aborted", "unresolved"};
   return names;
 }
 
@@ -105,12 +121,19 @@ inline void map_fields(JsonMapper& mapper, ReplicaEndpoint& replica) {
 
 inline void map_fields(JsonMapper& mapper, MatchSummary& summary) {
   mapper.map_required("match_id", summary.match_id);
+  mapper.map_id("incarnation", summary.incarnation);
   mapper.map_enum("phase", summary.phase, get_phase_names());
   mapper.map("end_reason", summary.end_reason);
   mapper.map("term", summary.term);
   mapper.map("primary", summary.primary);
   mapper.map("standbys", summary.standbys);
-  mapper.map("is_result_acknowledged", summary.is_result_acknowledged);
+  mapper.map("witnesses", summary.witnesses);
+  std::size_t voter_count = summary.count_voters();
+  mapper.map("voter_count", voter_count);
+  mapper.map_if_known("desired_voter_count", summary.desired_voter_count,
+                      summary.desired_voter_count > 0);
+  summary.is_acknowledgement_known = mapper.map_if_known(
+      "is_result_acknowledged", summary.is_result_acknowledged, summary.is_acknowledgement_known);
 }
 
 inline void map_fields(JsonMapper& mapper, MatchProgress& progress) {
@@ -141,6 +164,7 @@ inline void map_fields(JsonMapper& mapper, IssuedToken& token) {
 
 inline void map_fields(JsonMapper& mapper, AppliedTick& applied) {
   mapper.map_required("tick", applied.tick);
+  mapper.map_bytes("reply", applied.reply);
 }
 
 inline void map_fields(JsonMapper& mapper, Audience& audience) {
@@ -162,6 +186,8 @@ inline void map_fields(JsonMapper& mapper, SavedEvent& saved) {
 inline void map_fields(JsonMapper& mapper, EventPage& page) {
   mapper.map_required("events", page.events);
   mapper.map("is_last_page", page.is_last_page);
+  mapper.map("may_lack_events", page.may_lack_events);
+  mapper.map("result_revision", page.result_revision);
 }
 
 inline void map_fields(JsonMapper& mapper, MatchResult& result) {
@@ -171,8 +197,11 @@ inline void map_fields(JsonMapper& mapper, MatchResult& result) {
   mapper.map_required("last_tick", result.last_tick);
   mapper.map("saved_tick", result.saved_tick);
   mapper.map("missing_nodes", result.missing_nodes);
+  mapper.map("lost_nodes", result.lost_nodes);
   mapper.map("may_lack_events", result.may_lack_events);
   mapper.map("missing_event_count", result.missing_event_count);
+  mapper.map_id("incarnation", result.incarnation);
+  mapper.map("result_revision", result.result_revision);
 }
 
 }  // namespace tickwire

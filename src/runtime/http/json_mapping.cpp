@@ -54,6 +54,15 @@ std::string format_json(const Json& json, int indent) {
   return json.dump(indent, ' ', false, Json::error_handler_t::replace);
 }
 
+void JsonMapper::map_optional_text(const std::string& name, std::string& text) {
+  std::optional<std::string> value = text.empty() ? std::nullopt : std::optional(text);
+  map(name, value);
+  if (value && value->empty()) {
+    fail(path_ + name, "absent or have at least one character", *value);
+  }
+  text = value.value_or("");
+}
+
 void JsonMapper::map_bytes(const std::string& name, std::string& bytes, bool is_required) {
   const std::string base64_name = name + "_base64";
   known_names_.insert({name, base64_name});
@@ -85,6 +94,13 @@ void JsonMapper::map_id(const std::string& name, std::uint64_t& id) {
   if (text.size() != 16 || std::from_chars(text.data(), end, id, 16).ptr != end) {
     fail(path_ + name, "16 hexadecimal digits", text);
   }
+}
+
+void JsonMapper::map_id(const std::string& name, std::optional<std::uint64_t>& id) {
+  if (has_field(name)) {
+    id.emplace();
+  }
+  id ? map_id(name, *id) : map(name, id);
 }
 
 void JsonMapper::map_seconds(const std::string& name, Duration& duration) {
@@ -152,8 +168,12 @@ void JsonMapper::read_value(const std::string& label, const Json& json, Paramete
 }
 
 // Languages with one type of number may write 8 as 8.0.
-std::uint64_t JsonMapper::read_integer(const std::string& label, const Json& json,
+std::uint64_t JsonMapper::read_integer(const std::string& label, const Json& field,
                                        std::uint64_t max_value) {
+  const Result<Json> parsed = mode_ == Mode::kReadQuery && field.is_string()
+                                  ? parse_json(field.get<std::string>())
+                                  : Result<Json>(field);
+  const Json& json = parsed.is_ok() ? *parsed : field;
   const double number = json.is_number_float() ? json.get<double>() : -1;
   const bool is_exact_float = number >= 0 && number < 0x1p53 && number == std::floor(number);
   if (!json.is_number_unsigned() && !is_exact_float) {
@@ -181,7 +201,7 @@ void JsonMapper::require_field(const std::string& name) {
 // An unknown field comes first, since a misspelling also leaves a required field missing.
 Status JsonMapper::finish_object() const {
   for (const auto& entry : object_.items()) {
-    if (mode_ == Mode::kReadStrictly && !known_names_.contains(entry.key())) {
+    if (mode_ != Mode::kRead && !known_names_.contains(entry.key())) {
       return make_error(StatusCode::kInvalidArgument, "unknown field {}; the known fields are: {}",
                         quote_text(path_ + entry.key()), fmt::join(known_names_, ", "));
     }

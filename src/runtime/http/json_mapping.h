@@ -29,8 +29,8 @@ std::string format_json(const Json& json, int indent = -1);
 // Writes the fields of one struct to a JSON object, or reads them from one.
 class JsonMapper {
  public:
-  // A strict reader refuses unknown fields.
-  enum class Mode : std::uint8_t { kWrite, kRead, kReadStrictly };
+  // A strict reader refuses unknown fields. kReadQuery is strict, and parses integers from strings.
+  enum class Mode : std::uint8_t { kWrite, kRead, kReadStrictly, kReadQuery };
 
   template <class Value>
   static Json write(Value value) {
@@ -65,11 +65,24 @@ class JsonMapper {
     require_field(name);
   }
 
+  // Writes null unless `is_known`. Returns whether the field has a value.
+  template <class Value>
+  bool map_if_known(const std::string& name, Value& value, bool is_known) {
+    map(name, value);
+    if (is_writing() && !is_known) {
+      object_[name] = nullptr;
+    }
+    return has_field(name);
+  }
+
+  // An empty `text` appears as null, and the JSON string must not be empty.
+  void map_optional_text(const std::string& name, std::string& text);
   // Bytes appear as `name` if they are UTF-8, and otherwise as "`name`_base64".
   void map_bytes(const std::string& name, std::string& bytes, bool is_required = false);
   void map_base64(const std::string& name, std::string& bytes);
   // A string of 16 hexadecimal digits, since JSON numbers lose precision in many languages.
   void map_id(const std::string& name, std::uint64_t& id);
+  void map_id(const std::string& name, std::optional<std::uint64_t>& id);
   // A number of seconds.
   void map_seconds(const std::string& name, Duration& duration);
   template <class Clock>
@@ -153,7 +166,7 @@ class JsonMapper {
   void read_value(const std::string& label, const Json& json, Address& value);
   void read_value(const std::string& label, const Json& json, ParameterValues& values);
   // Returns 0 after an error.
-  std::uint64_t read_integer(const std::string& label, const Json& json, std::uint64_t max_value);
+  std::uint64_t read_integer(const std::string& label, const Json& field, std::uint64_t max_value);
 
   [[nodiscard]] bool has_field(const std::string& name) const;
   void map_choice(const std::string& name, std::size_t& index,
