@@ -16,7 +16,7 @@ bool has_newer_record(const MatchReport& report, const MatchRow& row) {
     return row.match.revision == 0 && report.revision > 0 &&
            report.record.phase == row.match.record.phase;
   }
-  return report.record.phase != MatchPhase::kRunning || report.revision > row.match.revision;
+  return report.record.is_final() || report.revision > row.match.revision;
 }
 
 bool changes_row(const MatchReport& report, const MatchRow& row) {
@@ -177,7 +177,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
   }
   if (row_.has_final_record()) {
     match.is_unresolved = false;
-    if (report.is_unused) {
+    if (report.is_unused || match.record.is_abandoned) {
       row_.is_complete = true;
       set_acknowledged(true);
     }

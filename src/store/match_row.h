@@ -12,7 +12,7 @@ struct MatchRow {
   bool is_complete = false;  // See MatchReceipt.
   WallTime acknowledgement_time{};
 
-  [[nodiscard]] bool has_final_record() const { return match.record.phase != MatchPhase::kRunning; }
+  [[nodiscard]] bool has_final_record() const { return match.record.is_final(); }
 };
 
 // `clauses` follows "FROM tickwire_matches".

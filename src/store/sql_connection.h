@@ -32,6 +32,8 @@ class SqlConnection {
   virtual ~SqlConnection() = default;
 
   [[nodiscard]] virtual SqlDialect get_dialect() const = 0;
+  // True after an error that requires a new connection.
+  [[nodiscard]] virtual bool is_broken() const { return false; }
   virtual Status begin_transaction() = 0;
   // `sql` is one statement, whose parameters are $1, $2 and so on.
   virtual Result<SqlResult> execute(const std::string& sql,

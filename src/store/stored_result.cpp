@@ -81,19 +81,15 @@ void list_absent_nodes(const MatchConfig& record, std::span<const ResultCopy> co
   }
 }
 
-// A deposed primary may have a final frame too. That one is never saved, and its replica is not in
-// a decided final record. Outcome recovery can abort a match from an older record, so after an
-// abort membership is proof only once every member has uploaded.
-bool has_last_frame(const MatchConfig& record, const ResultCopy& copy, const StoredResult& result) {
-  if (copy.is_lost || !copy.is_over) {
-    return false;
+// A deposed primary may have a final frame too, but that one is never saved, and its replica is not
+// in the `ended` record.
+bool has_last_frame(const MatchConfig& record, const ResultCopy& copy) {
+  if (record.complete_position && copy.position >= *record.complete_position) {
+    return true;
   }
-  const bool are_members_final = record.phase == MatchPhase::kEnded ||
-                                 (record.phase == MatchPhase::kAborted &&
-                                  result.missing_nodes.empty() && result.lost_nodes.empty());
-  return copy.saved_tick >= copy.position.tick ||
-         (are_members_final &&
-          std::ranges::count(list_replicas(record), copy.replica_id, &ReplicaEndpoint::id) > 0);
+  return copy.is_over &&
+         (copy.saved_tick >= copy.position.tick ||
+          (record.phase == MatchPhase::kEnded && record.has_member(copy.replica_id)));
 }
 
 }  // namespace
@@ -125,7 +121,7 @@ MergedCopies merge_copies(const MatchConfig& record, std::span<const ResultCopy>
     return merged;
   }
   const bool is_final = std::ranges::any_of(copies, [&](const ResultCopy& copy) {
-    return copy.position == best->position && has_last_frame(record, copy, result);
+    return !copy.is_lost && copy.position == best->position && has_last_frame(record, copy);
   });
   const bool has_ended = record.phase == MatchPhase::kEnded;
   merged.term = best->position.term;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "tickwire/status.h"
@@ -15,6 +16,9 @@ struct StoreOptions {
 
   bool operator==(const StoreOptions&) const = default;
 };
+
+// Returns no value unless `url` names a SQLite file.
+[[nodiscard]] std::optional<std::string> find_sqlite_path(const std::string& url);
 
 // The error does not quote `url`, which may contain a password.
 Status validate_store_url(const std::string& url);

@@ -1,0 +1,114 @@
+#include "runtime/sql/store_connector.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include "common/error.h"
+#include "runtime/system/text_encoding.h"
+#include "store/sqlite_connection.h"
+#include "store/store_schema.h"
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kReconnectDelay = 200ms;
+
+Result<std::string> read_password(const std::string& path) {
+  Result<std::string> password = read_file(path);
+  if (password.is_ok()) {
+    password->erase(password->find_last_not_of("\r\n") + 1);
+  }
+  if (!password.is_ok() || password->empty()) {
+    return make_error(StatusCode::kUnavailable, "store.password_file: {}",
+                      password.is_ok() ? path + " is empty" : password.get_status().get_message());
+  }
+  return password;
+}
+
+}  // namespace
+
+Result<SqlConnection*> StoreConnector::connect() {
+  if (is_connected()) {
+    return connection_.get();
+  }
+  connection_.reset();
+  TICKWIRE_RETURN_IF_ERROR(validate_store_url(options_.url));
+  if (read_monotonic_clock() >= retry_time_) {
+    const std::optional<std::string> path = find_sqlite_path(options_.url);
+    Connection connection = path ? open_sqlite(*path) : find_primary();
+    if (connection.is_ok()) {
+      connection_ = *std::move(connection);
+      return connection_.get();
+    }
+    last_error_ = {StatusCode::kUnavailable, connection.get_status().get_message()};
+    retry_time_ = read_monotonic_clock() + kReconnectDelay;
+  }
+  return last_error_;
+}
+
+StoreConnector::Connection StoreConnector::open_sqlite(const std::string& path) const {
+  if (const auto directory = std::filesystem::path(path).parent_path(); !directory.empty()) {
+    TICKWIRE_RETURN_IF_ERROR(create_directory_tree(directory));
+  }
+  auto connection = SqliteConnection::open(path, read_wall_clock);
+  TICKWIRE_RETURN_IF_ERROR(connection);
+  TICKWIRE_RETURN_IF_ERROR(create_store_schema(**connection, options_.cluster_name));
+  return {*std::move(connection)};
+}
+
+StoreConnector::Connection StoreConnector::find_primary() {
+  std::vector<PostgresSettings> servers = *parse_postgres_url(options_.url);
+  std::vector<std::string> errors;
+  while (errors.size() < servers.size()) {
+    PostgresSettings& settings = servers[attempt_count_ % servers.size()];
+    settings["target_session_attrs"] = "read-write";
+    if (!options_.password_file.empty()) {
+      const Result<std::string> password = read_password(options_.password_file);
+      TICKWIRE_RETURN_IF_ERROR(password);
+      settings["password"] = *password;
+    }
+    Connection connection = connect_to_server(settings, attempt_count_++ / servers.size());
+    if (connection.is_ok()) {
+      return connection;
+    }
+    errors.push_back(connection.get_status().get_message());
+  }
+  return make_error(StatusCode::kUnavailable, "{}", fmt::join(errors, "; "));
+}
+
+StoreConnector::Connection StoreConnector::connect_to_server(PostgresSettings settings,
+                                                             std::size_t first_address_index) {
+  const bool is_unix_socket = settings["host"].starts_with('/');
+  const Result<std::vector<std::string>> addresses = is_unix_socket || !settings["hostaddr"].empty()
+                                                         ? std::vector{settings["hostaddr"]}
+                                                         : resolve_host(settings["host"]);
+  TICKWIRE_RETURN_IF_ERROR(addresses);
+  std::vector<std::string> errors;
+  while (errors.size() < addresses->size()) {
+    settings["hostaddr"] = (*addresses)[(first_address_index + errors.size()) % addresses->size()];
+    auto connection = PostgresConnection::connect(
+        settings, {.requires_synchronous_standby = options_.requires_synchronous_standby,
+                   .interrupt_descriptor = interrupt_descriptor_});
+    if (connection.is_ok()) {
+      return {*std::move(connection)};
+    }
+    errors.push_back(connection.get_status().get_message());
+  }
+  return make_error(StatusCode::kUnavailable, "{}", fmt::join(errors, "; "));
+}
+
+Result<std::vector<std::string>> StoreConnector::resolve_host(const std::string& host) {
+  const TimePoint deadline = read_monotonic_clock() + kPostgresTimeout;
+  pollfd interrupt{interrupt_descriptor_, POLLIN, 0};
+  do {
+    if (auto addresses = resolver_.poll_addresses(host, read_monotonic_clock())) {
+      TICKWIRE_RETURN_IF_ERROR(*addresses);
+      std::erase_if(**addresses, [](char letter) { return letter == '[' || letter == ']'; });
+      return split_text(**addresses, ',');
+    }
+  } while (poll(&interrupt, 1, 1) <= 0 && read_monotonic_clock() < deadline);
+  return make_error(StatusCode::kUnavailable, "cannot resolve the host name {} within {} ms", host,
+                    kPostgresTimeout / 1ms);
+}
+
+}  // namespace tickwire
