@@ -1,6 +1,5 @@
 // Costs that a worker has measured for matches that are over.
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -49,8 +48,6 @@ class ExpiredCostTest : public ClusterTest {
   }
 };
 
-using ExpiredCostKnownIssueTest = ExpiredCostTest;
-
 TEST_F(ExpiredCostTest, IdleClusterAdmitsAMatchAfterCostlyOnesHaveEnded) {
   start_cluster({.cluster = {.node_count = 3}});
   const std::vector<std::string> match_ids{"a", "b", "c"};
@@ -97,7 +94,7 @@ TEST_F(ExpiredCostTest, SpectatorIsNotRefusedForAnExpiredSnapshotCost) {
   EXPECT_TRUE(join_match({"m", "spectator", "", true}).get_client().has_view());
 }
 
-TEST_F(ExpiredCostKnownIssueTest, BurstOfCreationsIsNotRefusedForAnExpiredCost) {
+TEST_F(ExpiredCostTest, BurstOfCreationsIsNotRefusedForAnExpiredCost) {
   measure_snapshot_cost();
   end_matches({"a", "b", "c"});
   std::vector<ControlRequest> requests;
@@ -105,13 +102,23 @@ TEST_F(ExpiredCostKnownIssueTest, BurstOfCreationsIsNotRefusedForAnExpiredCost) 
   for (int index = 0; index < 12; ++index) {
     requests.emplace_back(make_creation(std::to_string(index), 32));
   }
-  const std::vector<ControlResponse> responses = call_concurrently(requests);
+  for (const ControlResponse& response : call_concurrently(requests)) {
+    EXPECT_NE(response.status.get_code(), StatusCode::kResourceExhausted);
+  }
+}
 
-  expect_known_failure([&] {
-    for (const ControlResponse& response : responses) {
-      EXPECT_NE(response.status.get_code(), StatusCode::kResourceExhausted);
-    }
-  });
+TEST_F(ExpiredCostTest, ExpiredCostLimitsABurstOfMatchesWithTheSameSettings) {
+  measure_snapshot_cost();
+  end_matches({"a", "b", "c"});
+  std::vector<ControlRequest> requests;
+  requests.reserve(40);
+  for (int index = 0; index < 40; ++index) {
+    requests.emplace_back(make_creation(std::to_string(index), 6));
+  }
+  // Six seats take 12% of a worker.
+  EXPECT_THAT(
+      std::ranges::count_if(call_concurrently(requests), &Status::is_ok, &ControlResponse::status),
+      testing::AllOf(testing::Ge(9), testing::Le(24)));
 }
 
 }  // namespace

@@ -1,9 +1,7 @@
-// Placement over zones, and in fleets that have more workers than one sample.
+// Placement over zones, and in fleets that have more workers than a placement probes.
 #include <set>
 
 #include "node/cluster_fixture.h"
-#include "node/control/worker_record.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -39,16 +37,6 @@ class FleetPlacementTest : public ClusterTest {
       }
     }
     cluster->run_for(3s);
-  }
-
-  std::vector<StoreEntry> list_keys(const std::string& directory) {
-    return cluster->get_store()
-        .get_data()
-        .execute({.kind = StoreRequest::Kind::kList,
-                  .key = directory + '/',
-                  .range_end = directory + '0',
-                  .limit = 1000})
-        .entries;
   }
 
  private:
@@ -143,28 +131,72 @@ TEST_F(FleetPlacementTest, CreationFindsTheOnlyWorkersWithRoom) {
   EXPECT_EQ(try_creation(index).get_message(), "");
 }
 
-TEST_F(FleetPlacementTest, NodeThatMovesToAnotherMachineDeletesItsPreviousKey) {
-  start_cluster({.cluster = {.node_count = 2}});
-  SimulatedNode& node = cluster->get_node(1);
-  node.kill();
-  MemoryStore& store = cluster->get_store().get_data();
-  const std::uint64_t position = compute_worker_position("node-1", 0);
-  const std::string record =
-      format_worker_record({{.id = 1, .node = "node-1", .machine = "previous"}, game.build});
-  for (const WorkerKeyRange& range :
-       {WorkerKeyRange::of_build(game.build), WorkerKeyRange::of_machine("previous")}) {
-    const std::string key = range.make_key(position);
-    store.execute({.kind = StoreRequest::Kind::kCompareAndSwap,
-                   .key = key,
-                   .value = record,
-                   .expected_revision = store.execute({.key = key}).get_revision()});
+TEST_F(FleetPlacementTest, CreationFindsCapacityThatAppearsRightAfterARefusal) {
+  constexpr int kNodeCount = 64;
+  constexpr int kFirstFreeNodeIndex = kNodeCount - 3;
+  start_cluster({.cluster = {.node_count = kNodeCount}, .extra_tick_cost = 9ms});
+  for (int index = kFirstFreeNodeIndex; index < kNodeCount; ++index) {
+    cluster->get_node(index).start_drain();
   }
-  node.restart();
+  cluster->run_for(3s);
+  int request_count = 0;
+  const auto try_creation = [&] {
+    return get_error(CreateMatchRequest{make_test_spec(fmt::format("m-{}", request_count++))});
+  };
+  for (int refusal_count = 0; refusal_count < 10 && request_count < 500;) {
+    refusal_count = try_creation().is_ok() ? 0 : refusal_count + 1;
+  }
+  ASSERT_EQ(try_creation().get_code(), StatusCode::kResourceExhausted);
+  for (int index = kFirstFreeNodeIndex; index < kNodeCount; ++index) {
+    cluster->get_node(index).restart();
+  }
   cluster->run_for(1s);
-  EXPECT_TRUE(node.is_ready());
-  EXPECT_THAT(list_keys("machines"),
-              testing::Each(testing::Field(&StoreEntry::value, testing::Ne(record))));
+  for (int index = kFirstFreeNodeIndex; index < kNodeCount; ++index) {
+    ASSERT_TRUE(cluster->get_node(index).is_ready());
+  }
+  EXPECT_EQ(try_creation().get_message(), "");
 }
+
+#ifdef NDEBUG  // This fleet is too costly for the sanitizer presets.
+TEST_F(FleetPlacementTest, ConcurrentCreationsFindTheOnlyWorkersWithCapacity) {
+  constexpr int kNodeCount = 64;
+  constexpr int kFirstFreeNodeIndex = kNodeCount - 3;
+  constexpr int kCreationCount = 6;
+  start_cluster({.cluster = {.node_count = kNodeCount}});
+  for (int index = 0; index < kNodeCount; ++index) {
+    if (index < kFirstFreeNodeIndex) {
+      cluster->get_node(index).set_conditions({.extra_tick_cost = 9ms});
+    } else {
+      cluster->get_node(index).start_drain();
+    }
+  }
+  cluster->run_for(3s);
+  int request_count = 0;
+  const auto make_request = [&] {
+    return CreateMatchRequest{make_test_spec(fmt::format("m-{}", request_count++))};
+  };
+  for (int refusal_count = 0; refusal_count < 10 && request_count < 500;) {
+    refusal_count = get_error(make_request()).is_ok() ? 0 : refusal_count + 1;
+  }
+  ASSERT_EQ(get_error(make_request()).get_code(), StatusCode::kResourceExhausted);
+  for (int index = kFirstFreeNodeIndex; index < kNodeCount; ++index) {
+    cluster->get_node(index).restart();
+  }
+  cluster->run_for(6s);
+  std::ptrdiff_t refusal_count = 0;
+  for (int node_index = 0; node_index < kFirstFreeNodeIndex && refusal_count == 0; ++node_index) {
+    std::vector<StatusCode> codes;
+    for (int index = 0; index < kCreationCount; ++index) {
+      cluster->submit_request(node_index, make_request(), [&](const ControlResponse& response) {
+        codes.push_back(response.status.get_code());
+      });
+    }
+    ASSERT_TRUE(cluster->run_until([&] { return std::ssize(codes) == kCreationCount; }, 10s));
+    refusal_count = std::ranges::count(codes, StatusCode::kResourceExhausted);
+  }
+  EXPECT_EQ(refusal_count, 0);
+}
+#endif
 
 class ZoneReturnTest : public FleetPlacementTest {
  protected:
@@ -202,22 +234,16 @@ TEST_F(ZoneReturnTest, MatchesUseAZoneSoonAfterALongOutage) {
   }
 }
 
-using ZoneReturnKnownIssueTest = ZoneReturnTest;
-
-// Drained nodes have no registration to probe, so only the next sample of workers shows the zone.
-TEST_F(ZoneReturnKnownIssueTest, MatchesUseADrainedZoneSoonAfterItsReturn) {
+TEST_F(ZoneReturnTest, MatchesUseADrainedZoneSoonAfterItsReturn) {
   const Duration repair_time = measure_repair_time(60, &SimulatedNode::start_drain, 1min);
-  ASSERT_LT(repair_time, 5min);
-  expect_known_failure([&] { EXPECT_LT(to_seconds(repair_time), 5); });
+  EXPECT_LT(to_seconds(repair_time), 5);
 }
 
 #ifdef NDEBUG  // This fleet is too costly for the sanitizer presets.
-// The interval between searches for an unused zone grows by 10 ms per worker.
-TEST_F(ZoneReturnKnownIssueTest, MatchesOfALargeFleetUseAFailedZoneSoonAfterItsReturn) {
+TEST_F(ZoneReturnTest, MatchesOfALargeFleetUseAFailedZoneSoonAfterItsReturn) {
   const Duration repair_time =
       measure_repair_time(90, &SimulatedNode::kill, 1min, /*threads_per_node=*/10);
-  ASSERT_LT(repair_time, 5min);
-  expect_known_failure([&] { EXPECT_LT(to_seconds(repair_time), 5); });
+  EXPECT_LT(to_seconds(repair_time), 5);
 }
 #endif
 

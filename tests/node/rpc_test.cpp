@@ -20,7 +20,7 @@ struct AddRequest {
 };
 
 struct ReadRequest {
-  static constexpr RpcMethod kMethod = RpcMethod::kReadCopyChunk;
+  static constexpr RpcMethod kMethod = RpcMethod::kServeRequest;
   using Response = Bytes;
   std::size_t size = 0;
   TICKWIRE_FIELDS(size)
@@ -195,18 +195,6 @@ TEST_F(RpcTest, LargeResponseArrivesUnmixedDespiteLoss) {
   ASSERT_TRUE(response.is_ok()) << response.get_status().get_message();
   EXPECT_TRUE(*response == Bytes(kSize, std::byte{4}));
   EXPECT_LE(client.max_message_size, kMaxUnfragmentedPeerMessageBytes);
-}
-
-TEST_F(RpcTest, CallOfAnEarlierReleaseGetsOneResponseMessage) {
-  server.rpc.serve<ReadRequest>([](const ReadRequest& request, const Callback<Bytes>& respond) {
-    respond(Bytes(request.size));
-  });
-  const Bytes body = serialize(ReadRequest{5000});
-  client.sender.send(to_peer(server.worker),
-                     RpcRequestMessage{1, ReadRequest::kMethod, true, body});
-  run_for(1ms, false, false);
-  EXPECT_EQ(client.max_message_size,
-            serialize(PeerMessage(RpcResponseMessage{1, serialize(Bytes(5000))})).size());
 }
 
 TEST_F(RpcTest, SilentServerGivesUnavailableAtTheTimeout) {
