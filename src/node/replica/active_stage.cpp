@@ -1,0 +1,287 @@
+#include "node/replica/active_stage.h"
+
+#include <algorithm>
+
+#include "replication/frame_log.h"
+
+namespace tickwire {
+namespace {
+
+// A standby's simulation yields to the ticks of primaries for this long.
+constexpr Duration kStandbySlack = 30ms;
+// A replica that is catching up delays the due tasks of other matches by at most this.
+constexpr Duration kMaxCatchUpLead = 10ms;
+// Without a standby or a working disk, an abort frame is never saved.
+constexpr Duration kAbortSaveTimeout = 1s;
+
+AbortCause to_abort_cause(MatchAbort::Cause cause) {
+  switch (cause) {
+    case MatchAbort::Cause::kGameError:
+      return AbortCause::kGameError;
+    case MatchAbort::Cause::kGameCrash:
+      return AbortCause::kGameCrash;
+    case MatchAbort::Cause::kRequested:
+      break;
+  }
+  return AbortCause::kRequested;
+}
+
+}  // namespace
+
+ActiveStage::ActiveStage(const ReplicaContext& context, const ClientGateway& gateway,
+                         MatchRunner& runner, GameLoader& loader)
+    : context_(context),
+      runner_(runner),
+      pipeline_(context.worker, gateway, replica_, runner),
+      follower_(context.worker, replica_, runner, loader, [this] {
+        batch_.start();  // Frames may have waited for the game.
+        context_.poll_replica();
+      }) {}
+
+void ActiveStage::poll() {
+  journal_new_frames();
+  trimmer_.poll(replica_.get_saved_tick());
+  if (trimmer_.awaits_simulation()) {
+    batch_.start();
+  }
+  MatchSessions& sessions = runner_.get_sessions();
+  if (std::exchange(known_revision_, replica_.get_revision()) != replica_.get_revision()) {
+    sessions.set_replicas(get_members(replica_.get_config()));
+  }
+  sessions.record_saved_tick(replica_.get_saved_tick());
+  if (ReplicaEvents& events = runner_.get_events(); events.is_move_due()) {
+    events.move_to_spool(replica_.get_saved_tick(), sessions.find_acknowledged_end());
+  }
+  if (runner_.get_events().is_damaged()) {
+    // The replacement fetches the events from another member.
+    replica_.set_leaving(true, context_.get_now());
+  }
+  follower_.poll();
+  if (replica_.get_role() < ReplicaRole::kFinished) {
+    update_leadership();
+  }
+}
+
+// A standby journals a frame before it simulates it, because an event may be waiting for the fsync.
+void ActiveStage::journal_new_frames() {
+  ReplicaJournal& journal = runner_.get_journal();
+  while (!follower_.has_failed() && replica_.get_role() != ReplicaRole::kDiscarded &&
+         journal.get_last_tick() < replica_.get_last_tick()) {
+    const ByteSpan frame = replica_.get_frame(journal.get_last_tick() + 1);
+    const FrameHeader header = peek_frame(frame).value_or(FrameHeader());
+    journal.append_frame(frame, header.is_urgent());
+    if (header.has_seat_changes || header.is_last || header.kind == FrameKind::kAbort) {
+      batch_.start();  // A client that has joined is about to connect to this replica.
+    }
+  }
+  journal.record_saved_tick(replica_.get_saved_tick());
+}
+
+void ActiveStage::update_leadership() {
+  const Match& match = runner_.get_match();
+  const bool may_lead = pipeline_.is_leading() || !match.is_game_outdated() || match.get_abort();
+  const bool is_new_term = may_lead && pipeline_.update_leadership();
+  if (!pipeline_.is_leading()) {
+    abort_deadline_ = kNever;
+  } else if (match.get_abort()) {
+    abort_deadline_ = is_new_term ? context_.get_now() + kAbortSaveTimeout : abort_deadline_;
+    poll_abort_frame();
+  } else if (std::optional<MatchAbort> abort = crash_handler_.poll_notices(is_new_term)) {
+    abort_match(*std::move(abort));
+  } else if (match.is_game_unused() && replica_.can_append_frame()) {
+    follower_.restore_game(/*requires_equal_bytes=*/false);
+  }
+  if (follower_.is_restoring_game()) {
+    replica_.send_stall_notice();  // A successor would have to restore its game too.
+  }
+}
+
+void ActiveStage::abort_match(MatchAbort abort) {
+  const Match& match = runner_.get_match();
+  if (pipeline_.is_leading() && match.get_abort()) {
+    return;
+  }
+  if (pipeline_.is_leading() && replica_.can_append_frame()) {
+    abort.reason.resize(std::min(abort.reason.size(), kMaxEndReasonBytes));
+    pipeline_.append_abort_frame(std::move(abort));
+    abort_deadline_ = context_.get_now() + kAbortSaveTimeout;
+  } else {
+    propose_abort(match.get_abort().value_or(abort));
+  }
+}
+
+void ActiveStage::poll_abort_frame() {
+  if (abort_deadline_ != kNever && (replica_.get_saved_tick() >= runner_.get_tick() ||
+                                    context_.get_now() >= abort_deadline_)) {
+    abort_deadline_ = kNever;
+    propose_abort(*runner_.get_match().get_abort());
+  }
+}
+
+void ActiveStage::propose_abort(const MatchAbort& abort) {
+  replica_.abort_match(to_abort_cause(abort.cause), abort.reason, context_.get_now());
+}
+
+MatchTask ActiveStage::select_next_task(TimePoint timer_deadline) {
+  using Kind = MatchTask::Kind;
+  const TimePoint now = context_.get_now();
+  const TimePoint tick_time = pipeline_.get_next_tick_time();
+  if (pipeline_.is_encode_pending()) {
+    return {Kind::kEncode, std::min(replica_.get_tick_time(runner_.get_tick()), now), tick_time};
+  }
+  const TimePoint deadline = std::min(timer_deadline, abort_deadline_);
+  const MatchTask timeout{Kind::kTimeout, deadline, deadline};
+  if (const TimePoint release_time = pipeline_.poll_release_time(); release_time != kNever) {
+    return release_time <= std::max(deadline, now)
+               ? MatchTask{Kind::kRelease, release_time, TimePoint::min()}
+               : timeout;
+  }
+  if (deadline <= now) {
+    return timeout;
+  }
+  const TimePoint batch_time = batch_.poll_simulation_time(
+      has_unsimulated_frame() ? replica_.get_last_tick() - runner_.get_tick() : 0, now);
+  const auto limit_lead = [&](TimePoint time) {
+    return std::max(time, simulation_time_ - kMaxCatchUpLead);
+  };
+  if (has_unsimulated_frame()) {
+    const ReplicaRole role = replica_.get_role();
+    const TimePoint priority_time = role == ReplicaRole::kPrimary
+                                        ? tick_time
+                                        : tick_time + StandbyBatch::kMaxDelay + kStandbySlack;
+    if (const TimePoint due_time = role == ReplicaRole::kStandby ? std::max(batch_time, now) : now;
+        due_time < deadline) {
+      return {Kind::kSimulate, due_time, std::min(deadline, limit_lead(priority_time))};
+    }
+  } else if (pipeline_.is_leading() && !follower_.is_restoring_game() &&
+             !runner_.get_match().get_abort() && replica_.can_append_frame() &&
+             tick_time < deadline) {
+    return {Kind::kTick, tick_time, limit_lead(tick_time)};
+  }
+  return timeout;
+}
+
+std::optional<TaskWork> ActiveStage::run_task(MatchTask::Kind kind) {
+  switch (kind) {
+    case MatchTask::Kind::kTick:
+      runner_.get_frame_kind_policy().record_divergence(replica_.get_diverged_tick());
+      abort_on_error(run_primary_tick());
+      return TaskWork{Activity::kPrimaryTick, 1};
+    case MatchTask::Kind::kSimulate:
+      follower_.apply_next_frame();
+      return TaskWork{Activity::kStandbyTick, 1};
+    case MatchTask::Kind::kEncode: {
+      const Result<std::size_t> snapshot_count = pipeline_.encode_snapshots();
+      abort_on_error(snapshot_count.get_status());
+      if (snapshot_count.is_ok() && *snapshot_count > 0) {
+        context_.worker.snapshot_time = context_.get_now();
+      }
+      return TaskWork{Activity::kSnapshots, snapshot_count.is_ok() ? *snapshot_count : 0};
+    }
+    case MatchTask::Kind::kRelease:
+      pipeline_.release_output();
+      return TaskWork{Activity::kSnapshots, 0};
+    default:
+      return std::nullopt;
+  }
+}
+
+Status ActiveStage::run_primary_tick() {
+  if (!replica_.is_next_tick_traced()) {
+    return pipeline_.run_tick();
+  }
+  runner_.set_execution_observer([this] { crash_handler_.send_execution_notice(); });
+  Status status = pipeline_.run_tick();
+  runner_.set_execution_observer({});
+  return status;
+}
+
+void ActiveStage::abort_on_error(const Status& status) {
+  if (!status.is_ok()) {
+    follower_.set_failed();
+    abort_match({MatchAbort::Cause::kGameError, status.get_message()});
+  }
+}
+
+void ActiveStage::record_simulation_end() {
+  simulation_time_ = context_.get_now();
+  pipeline_.record_tick_end();
+}
+
+void ActiveStage::record_message(bool has_new_frame) {
+  batch_.record_message(has_new_frame, context_.get_now());
+}
+
+bool ActiveStage::handle_durable_records(std::uint64_t durable_record_count) {
+  const auto tick = runner_.get_journal().take_durable_tick(durable_record_count);
+  const bool completes_history = history_fetcher_ && runner_.get_journal().has_durable_history();
+  if (completes_history) {
+    history_fetcher_.reset();
+    replica_.set_first_event(1, context_.get_now());
+  }
+  if (tick) {
+    replica_.set_durable_tick(*tick, context_.get_now());
+  }
+  return tick || completes_history;
+}
+
+// An empty seed is refused by the standby, and reported there.
+void ActiveStage::create_seed(ReplicaId spare_id) {
+  const Match& match = runner_.get_match();
+  if (match.has_failed()) {
+    return;  // The match is about to be aborted or handed over.
+  }
+  // A candidate's seed would otherwise include every event that it has in memory.
+  runner_.get_sessions().assume_hinted_progress();
+  context_.worker.io.record_work(WorkKind::kCheckpoint, 1);
+  seed_tasks_[spare_id] = context_.worker.background.submit(
+      BackgroundWork::kCheckpoint,
+      [capacities = match.get_capacities(), event_terms = match.get_event_terms(),
+       abort = match.get_abort(),
+       content = runner_.get_events().capture_seed(
+           replica_.get_saved_tick(),
+           runner_.get_sessions().find_live_acknowledged_end(context_.get_now()))] {
+        return content.is_ok() ? encode_seed(*content, capacities, event_terms, abort) : Bytes();
+      },
+      [this, spare_id](Bytes seed) {
+        seed_tasks_.erase(spare_id);
+        replica_.provide_seed(spare_id, std::move(seed), context_.get_now());
+        context_.poll_replica();
+      });
+}
+
+Term ActiveStage::get_last_frame_term() const {
+  const Tick last_tick = replica_.get_last_tick();
+  const Match& match = runner_.get_match();
+  if (runner_.get_tick() == last_tick && (!follower_.has_failed() || match.get_abort())) {
+    return match.get_term();
+  }
+  // The log of a diverged replica drops frames that were not applied.
+  return replica_.get_log().get_start().tick < last_tick
+             ? peek_frame(replica_.get_frame(last_tick)).value_or(FrameHeader()).term
+             : 0;
+}
+
+void ActiveStage::start_history_fetch(std::string seeder_machine) {
+  const auto list_sources = [this, seeder_machine = std::move(seeder_machine)] {
+    std::vector<ReplicaEndpoint> sources = get_members(replica_.get_config());
+    std::erase_if(sources,
+                  [&](const auto& source) { return source.id == 0 || source.id == context_.id; });
+    // Prefer the seeder, which is known to be alive.
+    std::ranges::stable_partition(
+        sources, [&](const auto& source) { return source.worker.machine == seeder_machine; });
+    return sources;
+  };
+  replica_.set_first_event(runner_.get_events().get_missing_range().second, context_.get_now());
+  history_fetcher_.emplace(context_.worker, runner_.get_events(), runner_.get_journal(),
+                           context_.spec,
+                           HistoryFetcher::Handlers{list_sources, context_.poll_replica});
+}
+
+void ActiveStage::add_history_source(const WorkerEndpoint& worker) {
+  if (history_fetcher_) {
+    history_fetcher_->add_archive_source(worker);
+  }
+}
+
+}  // namespace tickwire

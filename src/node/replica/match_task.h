@@ -1,0 +1,24 @@
+// The unit in which a worker schedules its replicas.
+#pragma once
+
+#include "node/capacity/cost_model.h"
+
+namespace tickwire {
+
+struct MatchTask {
+  enum class Kind : std::uint8_t { kNone, kPoll, kEncode, kRelease, kSimulate, kTick, kTimeout };
+
+  Kind kind = Kind::kNone;
+  TimePoint due_time = kNever;
+  // Among the tasks that are due, the one with the earliest priority time runs first. An encode
+  // instead yields to overdue tasks until then; see TaskSelector.
+  TimePoint priority_time = kNever;
+};
+
+// What a task did, for the load measurement.
+struct TaskWork {
+  Activity activity{};
+  std::size_t unit_count = 0;
+};
+
+}  // namespace tickwire
