@@ -17,23 +17,28 @@ namespace tickwire {
 
 struct ClusterSection {
   int node_count = 4;
+  int witness_node_count = 0;  // Their indexes follow those of the `node_count` nodes.
   int threads_per_node = 1;
   int nodes_per_machine = 1;
   int zone_count = 1;
   int standby_count = 2;
-  int etcd_member_count = 1;
-  bool etcd_tls = false;
+  int store_member_count = 1;
+  bool store_tls = false;
   bool pin_cores = false;
   double link_rtt_ms = 0;
   double link_loss_percent = 0;
 
+  [[nodiscard]] int get_total_node_count() const { return node_count + witness_node_count; }
+  [[nodiscard]] bool is_witness_only(int node_index) const { return node_index >= node_count; }
   [[nodiscard]] int get_machine_index(int node_index) const {
-    return node_index / nodes_per_machine;
+    return is_witness_only(node_index) ? get_machine_count() + node_index - node_count
+                                       : node_index / nodes_per_machine;
   }
   [[nodiscard]] int get_zone_index(int node_index) const {
-    return get_machine_index(node_index) % zone_count;
+    return is_witness_only(node_index) ? zone_count : get_machine_index(node_index) % zone_count;
   }
-  [[nodiscard]] int get_machine_count() const { return get_machine_index(node_count - 1) + 1; }
+  // Without the machines of witness-only nodes.
+  [[nodiscard]] int get_machine_count() const { return (node_count - 1) / nodes_per_machine + 1; }
 };
 
 // How `sim` wraps the game. See SelfCheckingGame.
@@ -48,12 +53,13 @@ enum class GameVariant : std::uint8_t {
 struct SimulationSection {
   double link_jitter_ms = 0;          // Between nodes. Drawn per datagram, so it reorders.
   double clock_drift_ppm = 0;         // Of each server machine, at most.
-  double etcd_request_rate = 7700;    // Per second. Requests above it queue.
-  double etcd_delay_ms = 0;           // At most; half before a request commits, half after.
-  double etcd_timeout_percent = 0;    // Requests that time out, and may commit at once or later.
+  double store_request_rate = 7700;   // Per second. Requests above it queue.
+  double store_delay_ms = 0;          // At most; half before a request commits, half after.
+  double store_timeout_percent = 0;   // Requests that time out, and may commit at once or later.
   double failure_timeout_ms = 100;    // WorkerOptions::failure_timeout.
   double extra_snapshot_cost_us = 0;  // Lets a few players overload a worker.
   int resident_event_kib = 256;       // WorkerOptions::min_resident_event_bytes.
+  double outbox_retention_s = 86400;  // WorkerOptions::outbox_retention.
   GameVariant game_variant = GameVariant::kUnchanged;
   int private_state_kib = 0;  // Random bytes that a wrapped game adds to `save`, new in each tick.
 
@@ -68,6 +74,7 @@ struct MatchSection {
   double extra_tick_cost_us = 0;
   double extra_load_cost_ms = 0;
   int max_downlink_kbit_s = 0;
+  bool generated_ids = false;
 };
 
 struct PlayersSection {
@@ -99,7 +106,7 @@ enum class FaultAction : std::uint8_t {
   kIsolateOutbound,
   kIsolateInbound,
   kIsolateFromClients,
-  kIsolateFromEtcd,
+  kIsolateFromStore,
   kDrain,
   kSlowDisk,
   kDiskFull,
@@ -114,8 +121,8 @@ enum class FaultAction : std::uint8_t {
   kJoinStorm,
   kDeleteRecord,
   kDeleteAllKeys,
-  kRestoreEtcd,
-  kEtcdAlarm,
+  kRestoreStore,
+  kStoreFull,
   kEndMatch,
   kReadResult,
   kAcknowledgeResult,
@@ -124,11 +131,12 @@ enum class FaultAction : std::uint8_t {
 enum class FaultTarget : std::uint8_t {
   kPrimary,
   kStandby,
+  kWitness,
   kRandomNode,
   kRandomZone,
   kAllNodes,
-  kEtcdLeader,
-  kEtcdAll,
+  kStoreLeader,
+  kStoreAll,
 };
 
 enum class FaultTrigger : std::uint8_t { kNone, kTakeover, kReconfiguration, kHandover };
@@ -138,11 +146,11 @@ enum class FaultTrigger : std::uint8_t { kNone, kTakeover, kReconfiguration, kHa
 }
 [[nodiscard]] constexpr bool needs_simulator(FaultAction action) {
   return action == FaultAction::kPowerLoss || action == FaultAction::kPartition ||
-         action == FaultAction::kPartitionPeers || action == FaultAction::kIsolateFromEtcd ||
+         action == FaultAction::kPartitionPeers || action == FaultAction::kIsolateFromStore ||
          action >= FaultAction::kDeleteRecord;
 }
 [[nodiscard]] constexpr bool is_store_target(FaultTarget target) {
-  return target == FaultTarget::kEtcdLeader || target == FaultTarget::kEtcdAll;
+  return target == FaultTarget::kStoreLeader || target == FaultTarget::kStoreAll;
 }
 
 enum class StoreMemberState : std::uint8_t { kRunning, kPaused, kKilled };

@@ -14,7 +14,7 @@ constexpr const char* kKeys[] = {"name",
                                  "seed",
                                  "duration_s",
                                  "node_count",
-                                 "etcd_member_count",
+                                 "store_member_count",
                                  "pin_cores",
                                  "count",
                                  "relevance",
@@ -39,9 +39,9 @@ constexpr const char* kKeys[] = {"name",
                                  "expect.a.min",
                                  "match.count"};
 constexpr const char* kValues[] = {
-    "0",      "1",          "3",        "100",  "99.9",        "-1",         "1e300",
-    "1e-300", "nan",        "inf",      "true", "[1, 2]",      "[]",         "'gilbert'",
-    "'all'",  "'etcd_all'", "'rebind'", "{}",   "{ min = 1 }", "['standby']"};
+    "0",      "1",           "3",        "100",  "99.9",        "-1",         "1e300",
+    "1e-300", "nan",         "inf",      "true", "[1, 2]",      "[]",         "'gilbert'",
+    "'all'",  "'store_all'", "'rebind'", "{}",   "{ min = 1 }", "['standby']"};
 
 std::string draw_assignment(FuzzedDataProvider& input) {
   const std::string value =

@@ -12,6 +12,12 @@ namespace tickwire::test {
 
 class ClusterTest : public testing::Test {
  protected:
+  void TearDown() override {
+    if (cluster) {
+      EXPECT_THAT(cluster->get_monitor().get_violations(), testing::IsEmpty());
+    }
+  }
+
   void start_cluster(const SimulatedClusterOptions& options = {}) {
     cluster.emplace(game, options);
     cluster->set_observer({.handle_event = [this](int /*node_index*/, const NodeEvent& event) {
@@ -32,7 +38,7 @@ class ClusterTest : public testing::Test {
     return cluster->call_node(node_index, std::move(request)).status;
   }
 
-  // Runs the last tick of "m". The response waits for the store, so it is not awaited.
+  // Runs the last tick of "m", and does not wait for the response.
   void submit_end_request(int node_index) {
     cluster->submit_request(node_index, EndMatchRequest{"m"}, [](const ControlResponse&) {});
     cluster->run_for(150ms);

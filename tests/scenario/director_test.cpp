@@ -205,7 +205,7 @@ TEST_F(DirectorTest, ChurnReplacesPlayersAtTheConfiguredRate) {
 
 TEST_F(DirectorTest, FaultHitsTheWholeMachineAndRepeatsAndIsUndone) {
   start_run(kKillPrimary, {"cluster.nodes_per_machine=2", "fault.duration_s=1",
-                           "fault.repeat_every_s=5", "fault.target=['primary', 'etcd_leader']"});
+                           "fault.repeat_every_s=5", "fault.target=['primary', 'store_leader']"});
   run_until(7s);
 
   EXPECT_THAT(actions,
@@ -262,7 +262,7 @@ TEST_F(DirectorTest, ExcludesOnlyTheClientsThatAFaultHitsDirectly) {
   EXPECT_THAT(get_exclusions({"fault.action=rebind"}), ElementsAre(1.5, 1.5));
   EXPECT_THAT(get_exclusions({"fault.action=client_restart"}), ElementsAre(1.5, 1.5));
   for (const char* harmless :
-       {"fault.target=standby", "fault.target=etcd_all", "fault.action=slow_disk",
+       {"fault.target=standby", "fault.target=store_all", "fault.action=slow_disk",
         "fault.action=disk_full", "fault.action=event_storm", "fault.action=join_storm"}) {
     EXPECT_THAT(get_exclusions({harmless}), IsEmpty()) << harmless;
   }
@@ -373,8 +373,8 @@ TEST_F(DirectorTest, DisconnectFailsUnlessTheLinkWasDown) {
 TEST_F(DirectorTest, LateResumptionFailsOnlyWhileEtcdHasAMajority) {
   for (const int member_count : {1, 3}) {
     now = kStartTime;
-    start_run(kKillPrimary, {"fault.target=['primary', 'etcd_leader']",
-                             fmt::format("cluster.etcd_member_count={}", member_count)});
+    start_run(kKillPrimary, {"fault.target=['primary', 'store_leader']",
+                             fmt::format("cluster.store_member_count={}", member_count)});
     run_until(4s);
     send_notice({.kind = Kind::kResumeMissed, .interval = {now - 2s, now}});
 
@@ -388,7 +388,7 @@ TEST_F(DirectorTest, StallInAnEtcdOutageIsAKnownIssueOnlyIfTheOutageMetAFaultOfT
     commands.clear();
     start_run(
         fmt::format("[[fault]]\nat_s = 1\naction = 'pause'\nduration_s = 0.5\n"
-                    "[[fault]]\nat_s = {}\ntarget = 'etcd_all'",
+                    "[[fault]]\nat_s = {}\ntarget = 'store_all'",
                     outage_start_s));
     run_until(8s);
     send_notice({.kind = Kind::kRateMissed});
@@ -723,7 +723,7 @@ TEST_F(DirectorTest, RestoreOfEtcdExplainsFailuresForFifteenSecondsOnly) {
   for (const Duration time : {17s, 19s}) {
     now = kStartTime;
     commands.clear();
-    start_run(kKillPrimary, {"duration_s=30", "fault.action=restore_etcd", "fault.duration_s=1"});
+    start_run(kKillPrimary, {"duration_s=30", "fault.action=restore_store", "fault.duration_s=1"});
     run_until(time);
     report_event(1, NodeEventKind::kMatchAborted, "lost");
     send_notice({.kind = Kind::kDisconnected, .reason = "match_aborted"});
@@ -758,7 +758,7 @@ TEST_F(DirectorTest, EndThatWaitsForEtcdExemptsALowRateUntilEtcdIsBack) {
     commands.clear();
     ends_matches = false;
     start_run(
-        "fault = [{at_s = 1, target = 'etcd_all', duration_s = 4}, "
+        "fault = [{at_s = 1, target = 'store_all', duration_s = 4}, "
         "{at_s = 2, action = 'end_match'}]");
     run_until(time);
     send_notice({.kind = Kind::kRateMissed});

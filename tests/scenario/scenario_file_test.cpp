@@ -31,7 +31,7 @@ name = "a \"quoted\"\nname"
 seed = 9223372036854775807
 duration_s = 2.5
 [cluster]
-etcd_member_count = 3
+store_member_count = 3
 pin_cores = true
 [match]
 count = 8
@@ -50,7 +50,7 @@ name = "fast"
 nat = false
 [[fault]]
 action = "pause"
-target = ["primary", "etcd_leader"]
+target = ["primary", "store_leader"]
 on = "takeover"
 [[fault]]
 action = "event_storm"
@@ -76,7 +76,7 @@ void expect_full_scenario(const Scenario& scenario) {
   EXPECT_EQ(scenario.name, "a \"quoted\"\nname");
   EXPECT_EQ(scenario.seed, 9223372036854775807U);
   EXPECT_EQ(scenario.duration_s, 2.5);
-  EXPECT_EQ(scenario.cluster.etcd_member_count, 3);
+  EXPECT_EQ(scenario.cluster.store_member_count, 3);
   EXPECT_TRUE(scenario.cluster.pin_cores);
   EXPECT_EQ(scenario.players.frame_rate, 60);
   EXPECT_EQ(scenario.parameters,
@@ -88,7 +88,7 @@ void expect_full_scenario(const Scenario& scenario) {
   EXPECT_FALSE(scenario.links[1].options.nat);
   ASSERT_EQ(scenario.faults.size(), 2);
   EXPECT_THAT(scenario.faults[0].targets,
-              ElementsAre(FaultTarget::kPrimary, FaultTarget::kEtcdLeader));
+              ElementsAre(FaultTarget::kPrimary, FaultTarget::kStoreLeader));
   EXPECT_EQ(scenario.faults[0].on, FaultTrigger::kTakeover);
   EXPECT_EQ(scenario.faults[1].count, 200);
   EXPECT_THAT(scenario.bounds,
@@ -128,7 +128,7 @@ TEST(ScenarioFileTest, ErrorsNameTheFileLineKeyAndAllowedValues) {
       {"seed = -1", "seed is -1; allowed: an integer from 0"},
       {"duration_s = nan", "duration_s is nan; allowed: a number from"},
       {"duration_s = '20'", "duration_s is \"20\"; allowed: a number from"},
-      {"[cluster]\netcd_member_count = 2", "etcd_member_count is 2; allowed: 1 or 3"},
+      {"[cluster]\nstore_member_count = 2", "store_member_count is 2; allowed: 1 or 3"},
       {"[cluster]\npin_cores = 1", "pin_cores is 1; allowed: true or false"},
       {"[world]\nsize_m = 1", "test.toml:2: world.size_m"},
       {"[link]\nrtt_ms = 1", "link is a table; allowed: [[link]] sections"},
@@ -138,7 +138,7 @@ TEST(ScenarioFileTest, ErrorsNameTheFileLineKeyAndAllowedValues) {
       {"[[link]]\nloss_model = 'trace'", "test.toml:1: link.trace_file is missing"},
       {"[[fault]]\naction = 'boom'", R"(fault.action is "boom"; allowed: "kill", "kill_wipe")"},
       {"[[fault]]\ntarget = ['primary', 3]", "or a list of these"},
-      {"[[fault]]\naction = 'disk_full'\ntarget = 'etcd_all'", ":3: fault.target"},
+      {"[[fault]]\naction = 'disk_full'\ntarget = 'store_all'", ":3: fault.target"},
       {"[expect]\nx = 5", "expect.x is 5; allowed: { min = NUMBER }"},
       {"[expect]\nx = { maximum = 5 }", "expect.x.maximum is 5"},
       {"[expect]\nx = { min = 2, max = 1 }", "expect.x has min = 2"},

@@ -22,7 +22,7 @@ TEST(FleetModelTest, EveryClientResumesAfterTheLossOfAZoneAndEveryMatchEnds) {
                                           application.game.parameters, {});
   scenario.cluster.node_count /= kScaleFactor;
   scenario.match.count /= kScaleFactor;
-  scenario.simulation.etcd_request_rate /= kScaleFactor;
+  scenario.simulation.store_request_rate /= kScaleFactor;
   scenario.bounds.clear();
 
   const SimulationResult result = simulate_scenario(scenario, application);

@@ -101,7 +101,7 @@ TEST(StoreOutageKnownIssueTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage
   scenario.faults = {{.at_s = 0.3, .action = FaultAction::kIsolateFromCluster, .duration_s = 0.8},
                      {.at_s = 0.4,
                       .action = FaultAction::kPause,
-                      .targets = {FaultTarget::kEtcdAll},
+                      .targets = {FaultTarget::kStoreAll},
                       .duration_s = 8}};
   expect_known_scenario_failure(scenario, kLateResume);
 }
@@ -146,7 +146,7 @@ Scenario read_zone_loss() {
   Scenario scenario =
       read_scenario("scenarios/fleet",
                     {"cluster.node_count=12", "cluster.nodes_per_machine=2", "cluster.zone_count=3",
-                     "match.count=40", "simulation.etcd_request_rate=31"});
+                     "match.count=40", "simulation.store_request_rate=31"});
   std::erase_if(scenario.faults, [](const Fault& fault) {
     return fault.targets.front() != FaultTarget::kRandomZone;
   });

@@ -128,7 +128,7 @@ TEST_P(FaultScenarioTest, PassesWithItsBounds) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Scenarios, FaultScenarioTest,
-                         testing::Values("failover", "standby_faults", "primary_and_etcd_leader",
+                         testing::Values("failover", "standby_faults", "primary_and_store_leader",
                                          "gray_failures", "rolling_drain", "power_loss",
                                          "event_backlog"),
                          [](const auto& test) { return std::string(test.param); });
@@ -181,7 +181,7 @@ count = 101
 [[fault]]
 at_s = 0.693
 action = "isolate_inbound"
-target = ["standby", "etcd_all"]
+target = ["standby", "store_all"]
 duration_s = 1.408
 [[fault]]
 at_s = 0.937

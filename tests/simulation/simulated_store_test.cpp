@@ -8,7 +8,7 @@ namespace {
 class StoreFixture {
  public:
   explicit StoreFixture(double timeout_percent = 0)
-      : store(queue, 3, {.etcd_timeout_percent = timeout_percent}, 1) {}
+      : store(queue, 3, {.store_timeout_percent = timeout_percent}, 1) {}
 
   // Returns whether the write was answered.
   bool put(const std::string& key, std::size_t member_index = 1) {

@@ -69,7 +69,7 @@ TEST(SimulationTest, LossBetweenNodesLeavesEachSecondTwentySnapshotsAtTheLowestT
 TEST(SimulationTest, HandoversThroughASlowStoreSkipNoSnapshotAtTheLowestRate) {
   Scenario scenario{
       .duration_s = 30,
-      .simulation = {.etcd_delay_ms = 150},
+      .simulation = {.store_delay_ms = 150},
       .match = {.player_count = 1, .tick_rate = kMinTickRate},
       .parameters = generate_scenario(1, make_arena().game.parameters).parameters,
       .links = {{.options = {.loss_percent = 0}}},
@@ -132,7 +132,7 @@ TEST(SweepTest, GeneratesSevereFaultsAmidTheOthers) {
     const Scenario scenario = generate_scenario(seed, make_arena().game.parameters);
     const Fault& fault = scenario.faults.empty() ? Fault() : scenario.faults.back();
     const bool is_long_outage =
-        fault.targets == std::vector{FaultTarget::kEtcdAll} && fault.duration_s > 2;
+        fault.targets == std::vector{FaultTarget::kStoreAll} && fault.duration_s > 2;
     const bool exceeds_tick = fault.action == FaultAction::kCpuOverload &&
                               fault.delay_ms * scenario.match.tick_rate > 1000;
     if (fault.at_s <= 1 && (fault.egress_kbit_s > 0 || exceeds_tick || is_long_outage)) {

@@ -26,9 +26,6 @@ struct NodeConditions {
   bool crashes_game_restore = false;
   // Only a simulated node reads it: a crash of the game acts as a SIGKILL, and sends no notice.
   bool omits_crash_notices = false;
-  // Only a simulated node reads it: ignores the calls that 0.3.0 lacks, and FindPrimaryRequest,
-  // whose answer in 0.3.0 omits archive copies.
-  bool emulates_older_release = false;
   Duration fsync_delay{};      // Added to each fsync of the journal.
   Duration extra_tick_cost{};  // CPU time added to each match tick of each replica.
   Duration extra_load_cost{};  // CPU time added to each call of create_match.

@@ -39,7 +39,7 @@ bool is_replica_loss(const Fault& fault, const Scenario& /*scenario*/) {
 
 // Such a replica cannot take over or replace another.
 bool prevents_failover(const Fault& fault, const Scenario& scenario) {
-  return disables_replicas(fault, scenario) || fault.action == FaultAction::kIsolateFromEtcd;
+  return disables_replicas(fault, scenario) || fault.action == FaultAction::kIsolateFromStore;
 }
 
 // Such a node cannot take a new replica. One with a slow network still can.

@@ -28,7 +28,7 @@ inline constexpr auto kFaultActionNames = std::to_array<std::string_view>({"kill
                                                                            "isolate_outbound",
                                                                            "isolate_inbound",
                                                                            "isolate_from_clients",
-                                                                           "isolate_from_etcd",
+                                                                           "isolate_from_store",
                                                                            "drain",
                                                                            "slow_disk",
                                                                            "disk_full",
@@ -43,15 +43,15 @@ inline constexpr auto kFaultActionNames = std::to_array<std::string_view>({"kill
                                                                            "join_storm",
                                                                            "delete_record",
                                                                            "delete_all_keys",
-                                                                           "restore_etcd",
-                                                                           "etcd_alarm",
+                                                                           "restore_store",
+                                                                           "store_full",
                                                                            "end_match",
                                                                            "read_result",
                                                                            "acknowledge_result"});
 inline constexpr auto kGameVariantNames = std::to_array<std::string_view>(
     {"unchanged", "self_checking", "nondeterministic", "misdeclared"});
 inline constexpr auto kFaultTargetNames = std::to_array<std::string_view>(
-    {"primary", "standby", "random_node", "random_zone", "all_nodes", "etcd_leader", "etcd_all"});
+    {"primary", "standby", "random_node", "random_zone", "all_nodes", "store_leader", "store_all"});
 inline constexpr auto kFaultTriggerNames =
     std::to_array<std::string_view>({"", "takeover", "reconfiguration", "handover"});
 // The parameters of the game that the file keeps in [match] and not in [world].
@@ -74,8 +74,8 @@ void visit_keys(auto& visitor, ClusterSection& cluster) {
   visitor.visit_number("nodes_per_machine", cluster.nodes_per_machine, 1, 1000);
   visitor.visit_number("zone_count", cluster.zone_count, 1, 1000);
   visitor.visit_number("standby_count", cluster.standby_count, 1, 2);
-  visitor.visit_either("etcd_member_count", cluster.etcd_member_count, 1, 3);
-  visitor.visit_flag("etcd_tls", cluster.etcd_tls);
+  visitor.visit_either("store_member_count", cluster.store_member_count, 1, 3);
+  visitor.visit_flag("store_tls", cluster.store_tls);
   visitor.visit_flag("pin_cores", cluster.pin_cores);
   visitor.visit_number("link_rtt_ms", cluster.link_rtt_ms, 0, kMaxLinkRttMs);
   visitor.visit_number("link_loss_percent", cluster.link_loss_percent, 0, 100);
@@ -84,9 +84,9 @@ void visit_keys(auto& visitor, ClusterSection& cluster) {
 void visit_keys(auto& visitor, SimulationSection& simulation) {
   visitor.visit_number("link_jitter_ms", simulation.link_jitter_ms, 0, kMaxLinkRttMs);
   visitor.visit_number("clock_drift_ppm", simulation.clock_drift_ppm, 0, 100'000);
-  visitor.visit_number("etcd_request_rate", simulation.etcd_request_rate, 1, 7700);
-  visitor.visit_number("etcd_delay_ms", simulation.etcd_delay_ms, 0, 180);
-  visitor.visit_number("etcd_timeout_percent", simulation.etcd_timeout_percent, 0, 50);
+  visitor.visit_number("store_request_rate", simulation.store_request_rate, 1, 7700);
+  visitor.visit_number("store_delay_ms", simulation.store_delay_ms, 0, 180);
+  visitor.visit_number("store_timeout_percent", simulation.store_timeout_percent, 0, 50);
   visitor.visit_choice("game_variant", simulation.game_variant, kGameVariantNames);
   visitor.visit_number("private_state_kib", simulation.private_state_kib, 0, 2048);
   visitor.visit_number("failure_timeout_ms", simulation.failure_timeout_ms, 20, 10'000);

@@ -17,7 +17,7 @@ void add_effect(const Fault& fault, NodeConditions& conditions) {
   conditions.blocks_client_output |= is_any_of(kIsolate, kIsolateFromClients, kIsolateOutbound);
   conditions.is_partitioned |= is_any_of(kPartition);
   conditions.is_partitioned_from_peers |= is_any_of(kPartitionPeers);
-  conditions.blocks_store |= is_any_of(kIsolateFromEtcd);
+  conditions.blocks_store |= is_any_of(kIsolateFromStore);
   conditions.is_disk_full |= is_any_of(kDiskFull);
   if (fault.action == kSlowDisk) {
     conditions.fsync_delay = std::max(conditions.fsync_delay, from_milliseconds(fault.delay_ms));
@@ -56,7 +56,7 @@ ClusterFaults::ClusterFaults(const ClusterSection& cluster, ScenarioHost& host, 
       host_(host),
       timers_(timers),
       nodes_(cluster.node_count),
-      store_members_(cluster.etcd_member_count) {}
+      store_members_(cluster.store_member_count) {}
 
 bool ClusterFaults::start_node_fault(int node_index, const Fault& fault, TimePoint end_time) {
   Node& node = nodes_.at(node_index);
@@ -121,7 +121,7 @@ bool ClusterFaults::had_store_majority(const TimeInterval& interval) const {
       const auto down_count = std::ranges::count_if(store_members_, [&](const StoreMember& other) {
         return has_fault_during(other.faults, TimeInterval::of_instant(overlap.start));
       });
-      if (!overlap.is_empty() && 2 * down_count > cluster_.etcd_member_count) {
+      if (!overlap.is_empty() && 2 * down_count > cluster_.store_member_count) {
         return false;
       }
     }

@@ -243,10 +243,10 @@ std::string FaultSchedule::start_simulated_fault(const Fault& fault) {
         match.record_deletion_times.push_back(now);
       }
       return "etcd";
-    case FaultAction::kRestoreEtcd:
+    case FaultAction::kRestoreStore:
       state_.store_restore_times.push_back(end_time);
       return "etcd";
-    case FaultAction::kEtcdAlarm:
+    case FaultAction::kStoreFull:
       state_.faults.record_store_alarm({now, end_time});
       return "etcd";
     case FaultAction::kDeleteRecord:
@@ -302,11 +302,11 @@ void FaultSchedule::add_target(FaultTarget target, std::optional<int> trigger_no
     case FaultTarget::kAllNodes:
       targets.nodes.insert(all_nodes.begin(), all_nodes.end());
       break;
-    case FaultTarget::kEtcdLeader:
+    case FaultTarget::kStoreLeader:
       targets.store_members.insert(state_.host.find_store_leader());
       break;
-    case FaultTarget::kEtcdAll:
-      for (int member = 0; member < cluster.etcd_member_count; ++member) {
+    case FaultTarget::kStoreAll:
+      for (int member = 0; member < cluster.store_member_count; ++member) {
         targets.store_members.insert(member);
       }
       break;

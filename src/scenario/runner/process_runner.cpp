@@ -67,7 +67,7 @@ class ProcessHost final : public RealTimeHost {
         cluster_(cluster),
         meter_(cluster, get_measured_interval(scenario, start_time)),
         nodes_(cluster.get_nodes().size()),
-        store_states_(scenario.cluster.etcd_member_count),
+        store_states_(scenario.cluster.store_member_count),
         backup_time_(get_backup_time(scenario, start_time)) {
     for (std::size_t index = 0; index < nodes_.size(); ++index) {
       cluster.set_node_conditions(index, add_base_conditions(scenario, {}));
@@ -138,7 +138,7 @@ class ProcessHost final : public RealTimeHost {
   }
 
   int find_store_leader() override {
-    if (const Result<std::size_t> leader = cluster_.find_etcd_leader(); leader.is_ok()) {
+    if (const Result<std::size_t> leader = cluster_.find_store_leader(); leader.is_ok()) {
       store_leader_ = static_cast<int>(*leader);
     }
     return store_leader_;
@@ -146,11 +146,11 @@ class ProcessHost final : public RealTimeHost {
 
   void set_store_member_state(int member_index, StoreMemberState state) override {
     if (std::exchange(store_states_[member_index], state) == StoreMemberState::kKilled) {
-      keep_first_error(cluster_.restart_etcd_member(member_index));
+      keep_first_error(cluster_.restart_store_member(member_index));
     } else {
-      cluster_.signal_etcd_member(member_index, state == StoreMemberState::kKilled   ? SIGKILL
-                                                : state == StoreMemberState::kPaused ? SIGSTOP
-                                                                                     : SIGCONT);
+      cluster_.signal_store_member(member_index, state == StoreMemberState::kKilled   ? SIGKILL
+                                                 : state == StoreMemberState::kPaused ? SIGSTOP
+                                                                                      : SIGCONT);
     }
   }
 
@@ -267,8 +267,8 @@ Result<std::unique_ptr<LocalCluster>> start_cluster(const Scenario& scenario,
        .threads_per_node = static_cast<std::size_t>(cluster.threads_per_node),
        .nodes_per_machine = static_cast<std::size_t>(cluster.nodes_per_machine),
        .zone_count = static_cast<std::size_t>(cluster.zone_count),
-       .etcd_member_count = static_cast<std::size_t>(cluster.etcd_member_count),
-       .uses_etcd_tls = cluster.etcd_tls,
+       .store_member_count = static_cast<std::size_t>(cluster.store_member_count),
+       .uses_store_tls = cluster.store_tls,
        .pin_cores = cluster.pin_cores,
        .client_network = options.client_network,
        .enable_fault_injection = true,

@@ -28,7 +28,7 @@ void ServerMeter::record_report(const WorkerReport& report) {
 
 void ServerMeter::sample_usage(std::size_t match_count) {
   const ProcessUsage nodes = cluster_.get_node_usage();
-  last_cpu_time_ = nodes.cpu_time + cluster_.get_etcd_usage().cpu_time;
+  last_cpu_time_ = nodes.cpu_time + cluster_.get_store_usage().cpu_time;
   first_cpu_time_ = first_cpu_time_.value_or(last_cpu_time_);
   peak_resident_bytes_ = std::max(peak_resident_bytes_, nodes.resident_bytes);
   peak_match_count_ = std::max(peak_match_count_, match_count);

@@ -22,7 +22,7 @@ SimulationEnvironment::SimulationEnvironment(const GameDefinition& game_definiti
       // Inverted, because the director draws from the scenario's seed too.
       random(~options.seed),
       network(random.draw_bits()),
-      store(queue, options.cluster.etcd_member_count, options.simulation, random.draw_bits()),
+      store(queue, options.cluster.store_member_count, options.simulation, random.draw_bits()),
       keyring(generate_keyring(random.draw_bits())),
       peer_path{.delay = kLoopbackDelay + from_milliseconds(options.cluster.link_rtt_ms / 2),
                 .jitter = from_milliseconds(options.simulation.link_jitter_ms),

@@ -11,6 +11,7 @@
 #include "scenario/scenario.h"
 #include "scenario/simulation/batch_runner.h"
 #include "scenario/simulation/cpu_costs.h"
+#include "scenario/simulation/invariant_monitor.h"
 #include "scenario/simulation/simulated_network.h"
 #include "scenario/simulation/simulated_store.h"
 #include "tickwire/game.h"
@@ -28,9 +29,9 @@ struct SimulatedClusterOptions {
   // workers keep their times; other input and output may be late by a window. It is 0 for small
   // clusters, where it gains nothing (journal/fleet-simulation.md).
   std::size_t batch_thread_count = 0;
-  Duration record_retention = WorkerOptions().record_retention;
+  Duration outbox_retention = WorkerOptions().outbox_retention;
   JournalOptions journal{};
-  // For a cluster of one node. Unlike a standalone process, it keeps its store through a restart.
+  // For a cluster of one node.
   bool is_standalone = false;
 };
 
@@ -52,6 +53,7 @@ struct SimulationEnvironment {
   const GameDefinition& game;
   SimulatedClusterOptions options;
   ClusterObserver observer;
+  InvariantMonitor monitor;
   Random random;
   EventQueue queue;
   SimulatedNetwork network;

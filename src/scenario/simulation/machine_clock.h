@@ -5,6 +5,11 @@
 
 namespace tickwire {
 
+// Returns the true wall time at the simulation's `time`. A simulation starts on 2030-01-01.
+[[nodiscard]] inline WallTime to_wall_time(TimePoint time) {
+  return WallTime{1'893'456'000s} + (time - EventQueue::kStartTime);
+}
+
 // A machine's monotonic clock, which has its own origin and rate, against the simulation's time.
 struct MachineClock {
   Duration offset{};

@@ -89,14 +89,14 @@ class ScenarioGenerator {
     cluster.node_count = machine_count * cluster.nodes_per_machine;
     cluster.threads_per_node = choose<int>({{1, 9}, {2, 1}});
     cluster.zone_count = choose<int>({{1, 1}, {3, 1}});
-    cluster.etcd_member_count = choose<int>({{1, 1}, {3, 2}});
+    cluster.store_member_count = choose<int>({{1, 1}, {3, 2}});
     cluster.link_rtt_ms = draw_or_zero(0.7, choose<double>({{2, 1}, {30, 1}}));
     cluster.link_loss_percent = draw_or_zero(0.6, choose<double>({{2, 1}, {15, 1}}));
     SimulationSection& simulation = scenario_.simulation;
     simulation.link_jitter_ms = draw_or_zero(0.5, choose<double>({{1, 1}, {20, 1}}));
     simulation.clock_drift_ppm = draw_or_zero(0.5, 1000);
-    simulation.etcd_delay_ms = random_.draw_bool(0.4) ? draw_number(20, 150) : 0;
-    simulation.etcd_timeout_percent = draw_or_zero(0.4, 15);
+    simulation.store_delay_ms = random_.draw_bool(0.4) ? draw_number(20, 150) : 0;
+    simulation.store_timeout_percent = draw_or_zero(0.4, 15);
   }
 
   void draw_players() {
@@ -289,12 +289,12 @@ class ScenarioGenerator {
       if (fault.action >= kIsolate && fault.action <= kIsolateInbound &&
           std::ranges::none_of(fault.targets, is_store_target)) {
         fault.action =
-            choose<FaultAction>({{fault.action, 1}, {kPartitionPeers, 2}, {kIsolateFromEtcd, 1}});
+            choose<FaultAction>({{fault.action, 1}, {kPartitionPeers, 2}, {kIsolateFromStore, 1}});
       }
     }
     if (random_.draw_bool(0.2)) {
       const double duration_s = draw_number(0.1, 6);
-      const Fault& alarm = add_timed_fault(kEtcdAlarm, draw_number(0, 1), duration_s);
+      const Fault& alarm = add_timed_fault(kStoreFull, draw_number(0, 1), duration_s);
       scenario_.duration_s = std::max(scenario_.duration_s, alarm.duration_s);
     }
   }
@@ -348,7 +348,7 @@ class ScenarioGenerator {
     } else if (action == kCpuOverload) {
       fault.delay_ms = std::round(draw_number(600, 2000) / scenario_.match.tick_rate);
     } else {
-      fault.targets = {kEtcdAll};
+      fault.targets = {kStoreAll};
     }
     scenario_.duration_s = std::max(scenario_.duration_s, fault.duration_s);
   }
@@ -361,7 +361,7 @@ class ScenarioGenerator {
   void add_holder_fault(double time_s, double max_duration_s) {
     const auto action = choose<FaultAction>({{kPartitionPeers, 6},
                                              {kPartition, 2},
-                                             {kIsolateFromEtcd, 2},
+                                             {kIsolateFromStore, 2},
                                              {kKill, 3},
                                              {kPowerLoss, 2},
                                              {kKillWipe, 1},
@@ -379,13 +379,13 @@ class ScenarioGenerator {
 
   void add_store_data_loss(double time_s) {
     const auto action =
-        choose<FaultAction>({{kRestoreEtcd, 4}, {kDeleteRecord, 1}, {kDeleteAllKeys, 1}});
-    if (action != kRestoreEtcd) {
+        choose<FaultAction>({{kRestoreStore, 4}, {kDeleteRecord, 1}, {kDeleteAllKeys, 1}});
+    if (action != kRestoreStore) {
       add_timed_fault(action, time_s, 0);
       return;
     }
     const double backup_time_s = draw_number(0, time_s);
-    add_timed_fault(kRestoreEtcd, backup_time_s, round_number(time_s - backup_time_s + 0.1));
+    add_timed_fault(kRestoreStore, backup_time_s, round_number(time_s - backup_time_s + 0.1));
     if (random_.draw_bool(0.6)) {  // The runbook stops all nodes for a restore.
       add_timed_fault(kKill, time_s, 0.2).targets = {kAllNodes};
     }
@@ -492,8 +492,8 @@ class ScenarioGenerator {
                                 {kRandomNode, 10},
                                 {kRandomZone, 1},
                                 {kAllNodes, action == kPowerLoss ? 8 : 1},
-                                {kEtcdLeader, 10 * store_weight},
-                                {kEtcdAll, 3 * store_weight}});
+                                {kStoreLeader, 10 * store_weight},
+                                {kStoreAll, 3 * store_weight}});
   }
 
   // Most faults end close to a timeout of the protocol, so that the target returns while the others

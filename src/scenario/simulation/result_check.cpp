@@ -16,7 +16,7 @@ constexpr Duration kTimeout = 30s;
 
 void undo_faults(SimulatedCluster& cluster, const ClusterSection& section) {
   cluster.get_store().set_alarm(false);
-  for (int index = 0; index < section.etcd_member_count; ++index) {
+  for (int index = 0; index < section.store_member_count; ++index) {
     cluster.get_store().set_member_state(index, StoreMemberState::kRunning);
   }
   for (int index = 0; index < cluster.get_node_count(); ++index) {

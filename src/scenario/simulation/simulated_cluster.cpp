@@ -44,8 +44,8 @@ SimulatedCluster::SimulatedCluster(const GameDefinition& game,
     : environment_(game, options) {
   const double max_drift = options.simulation.clock_drift_ppm * 1e-6;
   MachineClock clock;
-  for (int index = 0; index < options.cluster.node_count; ++index) {
-    if (index % options.cluster.nodes_per_machine == 0) {
+  for (int index = 0; index < options.cluster.get_total_node_count(); ++index) {
+    if (options.cluster.is_witness_only(index) || index % options.cluster.nodes_per_machine == 0) {
       clock = {.offset = draw_duration(environment_.random, {}, kMaxClockOffset),
                .drift = environment_.random.draw_real(-max_drift, max_drift)};
     }
@@ -70,11 +70,20 @@ SimulatedNode& SimulatedCluster::find_node(std::string_view name) {
   return get_node(std::stoi(std::string(name.substr(name.rfind('-') + 1))));
 }
 
+MatchRecord SimulatedCluster::get_record(const std::string& match_id) const {
+  const InvariantMonitor::RecordHistory& records = environment_.monitor.get_records(match_id);
+  return records.empty()
+             ? MatchRecord()
+             : MatchRecord{.config = records.rbegin()->second, .revision = records.rbegin()->first};
+}
+
 void SimulatedCluster::submit_request(int node_index, ControlRequest request,
                                       ControlCallback callback) {
   get_node(node_index)
       .submit_control_request(
-          std::move(request), [this, callback = std::move(callback)](ControlResponse response) {
+          std::move(request),
+          [this, node_index, callback = std::move(callback)](ControlResponse response) {
+            environment_.monitor.handle_control_response(node_index, response);
             if (auto* status = std::get_if<MatchStatus>(&response.body);
                 status != nullptr && status->progress) {
               const MachineClock& clock =

@@ -1,4 +1,4 @@
-// Production workers on a simulated network, disks and store, in one thread and on virtual time.
+// Production nodes on a simulated network, disks and store, in one thread and on virtual time.
 // The same options and the same calls give the same history.
 //
 //   SimulatedCluster cluster(game, {.seed = 7, .cluster = {.node_count = 4}});
@@ -29,6 +29,7 @@ class SimulatedCluster {
   // Returns false if `is_done` does not hold within `timeout`.
   bool run_until(const std::function<bool()>& is_done, Duration timeout);
 
+  // The witness-only nodes are the last ones.
   [[nodiscard]] int get_node_count() const { return static_cast<int>(nodes_.size()); }
   SimulatedNode& get_node(int node_index) {
     return *nodes_.at(static_cast<std::size_t>(node_index));
@@ -36,6 +37,9 @@ class SimulatedCluster {
   // Requires the name of a node, as in WorkerEndpoint::node.
   SimulatedNode& find_node(std::string_view name);
   SimulatedStore& get_store() { return environment_.store; }
+  InvariantMonitor& get_monitor() { return environment_.monitor; }
+  // Returns the newest record that any voter of the match has adopted, or one of revision 0.
+  [[nodiscard]] MatchRecord get_record(const std::string& match_id) const;
   // Applies to the datagrams that nodes send to each other from now on.
   void set_peer_path(const PathOptions& path) { environment_.peer_path = path; }
 

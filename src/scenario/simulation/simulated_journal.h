@@ -24,6 +24,7 @@ class SimulatedJournal {
                    std::size_t worker_count, std::uint64_t seed, ProgressCallback callback,
                    const JournalOptions& options = {});
 
+  [[nodiscard]] auto get_voter_entries() const { return writer_->get_voter_entries(); }
   void append_record(std::size_t worker_index, ByteSpan record, TimePoint time);
   void request_commit(TimePoint time);
   // Stands in for the archive thread. Each task takes as long as a sync.

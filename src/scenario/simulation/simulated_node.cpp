@@ -49,19 +49,22 @@ SimulatedNode::SimulatedNode(SimulationEnvironment& environment, int node_index,
 std::string SimulatedNode::make_name(int node_index) { return fmt::format("node-{}", node_index); }
 
 bool SimulatedNode::is_ready() const {
-  return is_running() && std::ranges::all_of(workers_, [](const auto& worker) {
-           return worker->get_worker().is_ready();
-         });
+  return is_running() && control_plane_->get_service().is_ready();
+}
+
+ControlPlaneStats SimulatedNode::get_control_plane_stats() const {
+  check(is_running(), "the simulated node is not running");
+  return control_plane_->get_service().get_stats();
 }
 
 WorkerStats SimulatedNode::get_worker_stats(std::size_t worker_index) const {
-  return workers_.at(worker_index)->get_worker().get_stats();
+  return workers_.at(worker_index)->get_service().get_stats();
 }
 
 std::uint64_t SimulatedNode::get_empty_baseline_count() const {
   std::uint64_t count = earlier_empty_baseline_count_;
   for (const auto& worker : workers_) {
-    count += worker->get_worker().get_stats().empty_baseline_count;
+    count += worker->get_service().get_stats().empty_baseline_count;
   }
   return count;
 }
@@ -80,18 +83,13 @@ void SimulatedNode::collect_journals(std::vector<JournalSource>& sources) const 
 }
 
 void SimulatedNode::submit_control_request(ControlRequest request, ControlCallback callback) {
-  for (std::size_t count = 0; count < workers_.size(); ++count) {
-    SimulatedWorker& worker = *workers_[request_count_++ % workers_.size()];
-    if (!worker.get_worker().is_stopping()) {
-      worker.submit_control_request(std::move(request), std::move(callback));
-      return;
-    }
+  if (is_running()) {
+    control_plane_->submit_control_request(std::move(request), std::move(callback));
+    return;
   }
-  const Status error =
-      is_running() ? make_stopping_error()
-                   : Status(StatusCode::kUnavailable, "the node has refused the connection");
-  environment_.queue.post(environment_.queue.get_time() + 100us,
-                          [error, callback = std::move(callback)] { callback({.status = error}); });
+  environment_.queue.post(environment_.queue.get_time() + 100us, [callback = std::move(callback)] {
+    callback({.status = {StatusCode::kUnavailable, "the node has refused the connection"}});
+  });
 }
 
 void SimulatedNode::post_to_workers(const SimulatedWorker::Message& message) {
@@ -100,29 +98,39 @@ void SimulatedNode::post_to_workers(const SimulatedWorker::Message& message) {
   }
 }
 
+void SimulatedNode::post_to_control_plane(SimulatedControlPlane::Message message) {
+  if (is_running()) {
+    control_plane_->post_message(std::move(message));
+  }
+}
+
+template <class Message>
+void SimulatedNode::post_to_all_threads(const Message& message) {
+  post_to_control_plane(message);
+  post_to_workers(message);
+}
+
 void SimulatedNode::set_conditions(const NodeConditions& conditions) {
   process_.conditions = conditions;
-  for (int index = 0; index < environment_.options.cluster.threads_per_node; ++index) {
+  for (int index = 0; index <= environment_.options.cluster.threads_per_node; ++index) {
     environment_.network.set_partitioned(
-        Address::from_ipv4(kFirstNodeIp + process_.node_index, kFirstPeerPort + index),
-        conditions.is_partitioned || conditions.is_partitioned_from_peers);
+        get_peer_address(index), conditions.is_partitioned || conditions.is_partitioned_from_peers);
   }
   for (const auto& worker : workers_) {
     worker->resume();
   }
   if (is_running()) {
+    control_plane_->resume();
     process_.journal->resume();
   }
 }
 
 void SimulatedNode::block_output_to(const SimulatedNode& destination) {
   const int worker_count = environment_.options.cluster.threads_per_node;
-  for (int source_index = 0; source_index < worker_count; ++source_index) {
-    for (int index = 0; index < worker_count; ++index) {
-      environment_.network.block_path(
-          Address::from_ipv4(kFirstNodeIp + process_.node_index, kFirstPeerPort + source_index),
-          Address::from_ipv4(kFirstNodeIp + destination.process_.node_index,
-                             kFirstPeerPort + index));
+  for (int source_index = 0; source_index <= worker_count; ++source_index) {
+    for (int index = 0; index <= worker_count; ++index) {
+      environment_.network.block_path(get_peer_address(source_index),
+                                      destination.get_peer_address(index));
     }
   }
 }
@@ -135,9 +143,18 @@ void SimulatedNode::kill() {
   }
 }
 
+void SimulatedNode::set_keyring(const std::shared_ptr<const Keyring>& keyring) {
+  post_to_all_threads(
+      [keyring](auto& service, TimePoint now) { service.set_keyring(keyring, now); });
+}
+
+void SimulatedNode::start_cordon() {
+  post_to_all_threads([](auto& service, TimePoint now) { service.start_cordon(now); });
+}
+
 void SimulatedNode::start_drain() {
   is_restart_pending_ = false;
-  post_to_workers([](Worker& worker, TimePoint now) { worker.start_drain(now); });
+  post_to_all_threads([](auto& service, TimePoint now) { service.start_drain(now); });
 }
 
 void SimulatedNode::shut_down() {
@@ -183,12 +200,36 @@ void SimulatedNode::restart() {
   }
 }
 
+Address SimulatedNode::get_peer_address(int thread_index) const {
+  return Address::from_ipv4(kFirstNodeIp + process_.node_index, kFirstPeerPort + thread_index);
+}
+
+WorkerOptions SimulatedNode::make_thread_options(int thread_index) {
+  const SimulatedClusterOptions& settings = environment_.options;
+  WorkerOptions options{
+      .endpoint = endpoint_,
+      .worker_index = static_cast<std::size_t>(thread_index),
+      .worker_count = static_cast<std::size_t>(settings.cluster.threads_per_node),
+      .keyring = environment_.keyring,
+      .failure_timeout = from_milliseconds(settings.simulation.failure_timeout_ms),
+      .is_standalone = settings.is_standalone,
+      .is_witness_only = settings.cluster.is_witness_only(process_.node_index),
+      .outbox_retention = settings.outbox_retention,
+      .min_resident_event_bytes = static_cast<std::size_t>(settings.simulation.resident_event_kib)
+                                  << 10,
+      .allows_fault_injection = true};
+  options.endpoint.id = SeededEntropy(environment_.random.draw_bits()).draw_id();
+  options.endpoint.client_address =
+      Address::from_ipv4(kFirstNodeIp + process_.node_index, kFirstClientPort + thread_index);
+  options.endpoint.peer_address = get_peer_address(thread_index);
+  return options;
+}
+
 void SimulatedNode::start_process() {
-  const auto worker_count = static_cast<std::size_t>(environment_.options.cluster.threads_per_node);
+  const int worker_count = environment_.options.cluster.threads_per_node;
   process_.has_crashed = false;
-  const bool has_earlier_run = !disk_->list_files()->empty();
   process_.journal = std::make_unique<SimulatedJournal>(
-      environment_.queue, *disk_, process_.conditions, worker_count,
+      environment_.queue, *disk_, process_.conditions, static_cast<std::size_t>(worker_count),
       environment_.random.draw_bits(),
       [this](std::size_t worker_index, const JournalProgress& progress) {
         workers_[worker_index]->post_message([progress](Worker& worker, TimePoint now) {
@@ -196,25 +237,18 @@ void SimulatedNode::start_process() {
         });
       },
       environment_.options.journal);
-  const std::uint32_t ip = kFirstNodeIp + static_cast<std::uint32_t>(process_.node_index);
-  for (std::size_t index = 0; index < worker_count; ++index) {
-    WorkerOptions options{.endpoint = endpoint_,
-                          .worker_index = index,
-                          .keyring = environment_.keyring,
-                          .is_standalone = environment_.options.is_standalone,
-                          .has_earlier_run = has_earlier_run,
-                          .record_retention = environment_.options.record_retention,
-                          .allows_fault_injection = true};
-    options.store.member_count =
-        static_cast<std::size_t>(environment_.options.cluster.etcd_member_count);
-    options.failure_timeout = from_milliseconds(environment_.options.simulation.failure_timeout_ms);
-    options.min_resident_event_bytes =
-        static_cast<std::size_t>(environment_.options.simulation.resident_event_kib) << 10;
-    options.endpoint.client_address = Address::from_ipv4(ip, kFirstClientPort + index);
-    options.endpoint.peer_address = Address::from_ipv4(ip, kFirstPeerPort + index);
+  std::vector<WorkerEndpoint> endpoints;
+  for (int index = 0; index < worker_count; ++index) {
+    WorkerOptions options = make_thread_options(index);
+    if (index == 0) {
+      options.recovered_voter_entries = process_.journal->get_voter_entries();
+    }
+    endpoints.push_back(options.endpoint);
     workers_.push_back(
         std::make_unique<SimulatedWorker>(environment_, process_, std::move(options)));
   }
+  control_plane_ = std::make_unique<SimulatedControlPlane>(
+      environment_, process_, make_thread_options(worker_count), std::move(endpoints));
 }
 
 void SimulatedNode::handle_exit_request() {
@@ -226,8 +260,7 @@ void SimulatedNode::handle_exit_request() {
   if (has_crashed) {
     std::ranges::for_each(workers_, &SimulatedWorker::handle_process_crash);
     kill();
-  } else if (std::ranges::all_of(
-                 workers_, [](const auto& worker) { return worker->get_worker().is_stopped(); })) {
+  } else if (control_plane_->get_service().is_stopped()) {
     shut_down();
   } else {
     return;
@@ -242,6 +275,7 @@ void SimulatedNode::handle_exit_request() {
 
 void SimulatedNode::end_process() {
   earlier_empty_baseline_count_ = get_empty_baseline_count();
+  control_plane_.reset();
   workers_.clear();
   process_.journal.reset();
 }

@@ -1,4 +1,5 @@
-// One node: a process with its workers, which can die and restart, and a disk, which remains.
+// One node: a process with its workers and control plane, which can die and restart, and a disk,
+// which remains.
 #pragma once
 
 #include <memory>
@@ -6,6 +7,7 @@
 #include <vector>
 
 #include "scenario/check/checker.h"
+#include "scenario/simulation/simulated_control_plane.h"
 #include "scenario/simulation/simulated_worker.h"
 
 namespace tickwire {
@@ -20,7 +22,8 @@ class SimulatedNode {
   [[nodiscard]] const MachineClock& get_clock() const { return process_.clock; }
   [[nodiscard]] bool is_running() const { return !workers_.empty(); }
   [[nodiscard]] bool is_ready() const;
-  // Requires a running node.
+  // Both require a running node.
+  [[nodiscard]] ControlPlaneStats get_control_plane_stats() const;
   [[nodiscard]] WorkerStats get_worker_stats(std::size_t worker_index = 0) const;
   // Over all runs of the process.
   [[nodiscard]] std::uint64_t get_empty_baseline_count() const;
@@ -30,14 +33,16 @@ class SimulatedNode {
 
   // The HTTP API: it stays reachable under every condition but a pause.
   void submit_control_request(ControlRequest request, ControlCallback callback);
-  // Runs `message` on every worker, such as a call of Worker::set_keyring.
   void post_to_workers(const SimulatedWorker::Message& message);
+  void post_to_control_plane(SimulatedControlPlane::Message message);
   void set_conditions(const NodeConditions& conditions);
-  // From now on, this node's datagrams to the workers of `destination` are lost.
+  // From now on, this node's datagrams to `destination` are lost.
   void block_output_to(const SimulatedNode& destination);
 
   // These do nothing to a process that is not running.
   void kill();
+  void set_keyring(const std::shared_ptr<const Keyring>& keyring);
+  void start_cordon();
   void start_drain();
   // Ends the process without a drain, after its journal has reached the disk.
   void shut_down();
@@ -51,6 +56,11 @@ class SimulatedNode {
   void restart();
 
  private:
+  // The control plane has the index after the last worker's.
+  [[nodiscard]] Address get_peer_address(int thread_index) const;
+  [[nodiscard]] WorkerOptions make_thread_options(int thread_index);
+  template <class Message>
+  void post_to_all_threads(const Message& message);
   void start_process();
   void handle_exit_request();
   void end_process();
@@ -62,8 +72,8 @@ class SimulatedNode {
   std::vector<std::unique_ptr<MemoryFileSystem>> lost_disks_;
   ProcessContext process_;
   std::vector<std::unique_ptr<SimulatedWorker>> workers_;
+  std::unique_ptr<SimulatedControlPlane> control_plane_;
   Timer exit_timer_;
-  std::size_t request_count_ = 0;
   std::uint64_t earlier_empty_baseline_count_ = 0;
   bool is_restart_pending_ = false;
 };

@@ -1,40 +1,47 @@
-// etcd as a node's client sees it: latency, elections, timeouts, and writes that commit late.
+// PostgreSQL as a node's client sees it: latency, failovers, timeouts, and writes that commit late.
+// The production queries run on an in-memory database.
 #pragma once
 
 #include <functional>
 #include <memory>
 #include <vector>
 
-#include "replication/store/memory_store.h"
 #include "scenario/scenario.h"
 #include "scenario/simulation/event_queue.h"
+#include "store/memory_store.h"
 #include "tickwire/random.h"
 
 namespace tickwire {
 
+// What happens to one request, in addition to the store's latency and state.
+struct StoreRequestFault {
+  Duration request_delay{};
+  Duration response_delay{};
+  bool drops_request = false;
+  bool drops_response = false;
+};
+
 class SimulatedStore {
  public:
-  using Callback = std::function<void(StoreResponse)>;
+  using Callback = std::function<void(Result<StoreResponse>)>;
+  using Interceptor = std::function<StoreRequestFault(int node_index, const StoreRequest&)>;
 
   SimulatedStore(EventQueue& queue, int member_count, const SimulationSection& conditions,
                  std::uint64_t seed);
 
-  // Calls `callback` exactly once, later. The store does the work of an attempt that has timed out.
-  void submit_attempt(StoreAttempt submitted, TimePoint send_time, Callback callback);
+  // Calls `callback` at most once, later.
+  void submit_request(int node_index, StoreRequest request, TimePoint send_time, Callback callback);
 
+  // A commit needs the leader and a majority of the members.
   void set_member_state(int member_index, StoreMemberState state);
-  // During an alarm, reads are answered and compare-and-swaps fail.
-  // For `report_delay`, only a failed write reports the alarm, as if status requests were slow.
-  void set_alarm(bool has_alarm, Duration report_delay = {}) {
-    has_alarm_ = has_alarm;
-    alarm_report_time_ = queue_.get_time() + report_delay;
-  }
-  // Returns the member that leads, or led last.
+  void set_all_member_states(StoreMemberState state);
+  // Returns the member that is the database's primary, or was last.
   [[nodiscard]] int get_leader_index() const { return leader_index_; }
-  // `observer` sees each attempt when it is submitted.
+  // Both functions see each request when it is submitted. An empty function removes the last one.
   void set_observer(std::function<void(const StoreRequest&)> observer) {
     observer_ = std::move(observer);
   }
+  void set_interceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
   // The stored data, without any fault or latency.
   MemoryStore& get_data() { return data_; }
   [[nodiscard]] std::size_t get_attempt_count() const { return attempt_count_; }
@@ -42,20 +49,18 @@ class SimulatedStore {
  private:
   struct Attempt {
     StoreRequest request;
-    Callback callback;  // Empty once it has been called.
+    Duration response_delay{};
+    Callback callback;  // Empty if the response is lost.
   };
   using AttemptPointer = std::shared_ptr<Attempt>;
-  struct Member {
-    StoreMemberState state = StoreMemberState::kRunning;
-    std::vector<AttemptPointer> held_attempts;  // Received while paused.
-  };
 
-  void receive_attempt(std::size_t member_index, const AttemptPointer& attempt);
+  void receive_attempt(const AttemptPointer& attempt);
   void execute_attempt(const AttemptPointer& attempt);
-  void answer_attempt(const AttemptPointer& attempt, StoreResponse response, TimePoint time);
+  void answer_attempt(const AttemptPointer& attempt, Result<StoreResponse> response);
+  [[nodiscard]] StoreMemberState get_leader_state() const;
   [[nodiscard]] bool has_majority() const;
-  void update_leadership();
-  void finish_election();
+  void promote_standby();
+  void release_waiting_attempts();
 
   EventQueue& queue_;
   Random random_;
@@ -63,18 +68,15 @@ class SimulatedStore {
   double timeout_share_;
   Duration max_leg_time_;
   MemoryStore data_;
-  std::vector<Member> members_;
+  std::vector<StoreMemberState> members_;
   int leader_index_ = 0;
-  bool is_available_ = true;
-  bool has_leader_crashed_ = false;
-  bool has_alarm_ = false;
-  TimePoint alarm_report_time_;
-  TimePoint election_end_time_ = kNever;
-  Timer election_timer_;
+  TimePoint promotion_time_ = kNever;
+  Timer promotion_timer_;
   TimePoint busy_until_;
-  // Received by running members while there was no leader.
-  std::vector<AttemptPointer> waiting_reads_;
+  // Received by a leader that is paused or has no majority.
+  std::vector<AttemptPointer> waiting_attempts_;
   std::function<void(const StoreRequest&)> observer_;
+  Interceptor interceptor_;
   std::size_t attempt_count_ = 0;
 };
 

@@ -218,9 +218,9 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     } else if (action == FaultAction::kDeleteAllKeys) {
       losses_.has_lost_claims = true;
       delete_store_keys("", "\xff");
-    } else if (action == FaultAction::kRestoreEtcd) {
+    } else if (action == FaultAction::kRestoreStore) {
       run_during_scenario(end_time, [this, backup = store.get_data()] { restore_store(backup); });
-    } else if (action == FaultAction::kEtcdAlarm) {
+    } else if (action == FaultAction::kStoreFull) {
       store.set_alarm(true);
       run_during_scenario(end_time, [&store] { store.set_alarm(false); });
     } else if (action == FaultAction::kReadResult) {
@@ -285,7 +285,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     trace_event(node_index, event);
     const Duration max_delay =
         kStoreWriteTime + from_milliseconds(2 * scenario_.cluster.link_rtt_ms +
-                                            scenario_.simulation.etcd_delay_ms / 2);
+                                            scenario_.simulation.store_delay_ms / 2);
     last_event_time_ =
         std::max(last_event_time_, get_time() + draw_duration(random_, {}, max_delay));
     cluster_.get_queue().post(last_event_time_, [this, node_index, event] {
