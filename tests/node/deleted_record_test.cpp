@@ -1,69 +1,34 @@
-// Deletions of keys that race with writes: of a creation, a restoration or a handover.
-#include <fmt/format.h>
-
-#include "node/archive_fixture.h"
+// A store that is emptied during a creation, a takeover or a handover.
+#include "node/voting_fixture.h"
 
 namespace tickwire::test {
 namespace {
 
-using Kind = StoreRequest::Kind;
-using testing::IsEmpty;
-
-class DeletionTest : public ArchiveTest {
+class DeletionTest : public VotingTest {
  protected:
-  void delete_keys(bool deletes_all) {
-    const StoreRequest list{.kind = Kind::kList, .range_end = "~"};
-    for (const StoreEntry& entry : get_store_data().execute(list).entries) {
-      if (deletes_all || entry.key == get_match_key("m")) {
-        get_store_data().execute(make_delete_request(entry));
-      }
-    }
-  }
-
-  // Records the writes that would create the record of "m".
-  void start_observed_cluster() {
-    start_cluster({.cluster = {.node_count = 6}});
-    cluster->get_store().set_observer([this](const StoreRequest& request) {
-      if (request.kind == Kind::kCompareAndSwap && request.key == get_match_key("m") &&
-          request.expected_revision == 0) {
-        creating_writes.push_back(request);
-      }
-    });
-  }
-
-  void fail_over() {
-    const MatchConfig config = read_record();
-    cluster->find_node(config.primary.worker.node).kill();
-    cluster->run_for(1s);
-    ASSERT_GT(read_record().term, config.term);
-  }
-
   void expect_running_match() {
     cluster->run_for(5s);
     EXPECT_EQ(read_record().phase, MatchPhase::kRunning);
     EXPECT_EQ(count_events(NodeEventKind::kMatchStarted), 1);
     EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 0);
   }
-
-  std::vector<StoreRequest> creating_writes;
 };
 
-// The parameter is true if every key is deleted, and false if only the record of "m" is.
-class DeletedRecordTest : public DeletionTest, public testing::WithParamInterface<bool> {};
-
-TEST_P(DeletedRecordTest, LateWriteOfTheCreationDoesNotCommit) {
-  start_observed_cluster();
-  create_match("m");
-  fail_over();
-  delete_keys(GetParam());
-  EXPECT_THAT(get_store_data().execute(creating_writes.at(0)).entries, IsEmpty());
+TEST_F(DeletionTest, LateRegistrationDoesNotRevertTheRecord) {
+  start_match(/*node_count=*/6);
+  const StoreRegisterMatch registration{"m", 1, read_record()};
+  get_node(match.primary).kill();
+  cluster->run_for(1s);
+  get_store_data().clear();
+  ASSERT_TRUE(get_store_data().execute(registration).is_ok());
   expect_running_match();
+  EXPECT_GT(read_record().term, match.term);
 }
 
-TEST_P(DeletedRecordTest, RepeatedCreateRequestReturnsTheSameMatch) {
-  start_observed_cluster();
+TEST_F(DeletionTest, RepeatedCreateRequestReturnsTheSameMatch) {
+  start_cluster({.cluster = {.node_count = 6}});
   match = create_match("m");
-  delete_keys(GetParam());
+  get_store_data().clear();
   ControlResponse response{Status(StatusCode::kUnavailable, "not sent yet")};
   for (int count = 0; count < 3 && !response.status.is_ok(); ++count) {
     response =
@@ -74,8 +39,7 @@ TEST_P(DeletedRecordTest, RepeatedCreateRequestReturnsTheSameMatch) {
   expect_running_match();
 }
 
-// The deletion comes before the handover's write, between its commit and its answer, or later.
-TEST_P(DeletedRecordTest, MatchSurvivesADeletionAtAnyMomentOfAHandover) {
+TEST_F(DeletionTest, MatchSurvivesADeletionAtAnyMomentOfAHandover) {
   for (Duration delay = 0ms; delay <= 10ms; delay += 1ms) {
     SCOPED_TRACE(to_milliseconds(delay));
     events.clear();
@@ -86,7 +50,7 @@ TEST_P(DeletedRecordTest, MatchSurvivesADeletionAtAnyMomentOfAHandover) {
     ASSERT_TRUE(
         cluster->run_until([&] { return count_events(NodeEventKind::kHandoverStarted) > 0; }, 2s));
     cluster->run_for(delay);
-    delete_keys(GetParam());
+    get_store_data().clear();
     EXPECT_TRUE(cluster->run_until([&] { return count_events(NodeEventKind::kPrimaryChanged) > 0; },
                                    100ms));
     expect_running_match();
@@ -94,7 +58,7 @@ TEST_P(DeletedRecordTest, MatchSurvivesADeletionAtAnyMomentOfAHandover) {
   }
 }
 
-TEST_P(DeletedRecordTest, PausedPrimaryRestoresTheRecordOfSealedStandbys) {
+TEST_F(DeletionTest, MatchSurvivesADeletionAtAnyMomentOfATakeover) {
   for (const int standby_count : {1, 2}) {
     for (Duration delay = 0ms; delay <= 12ms; delay += 1ms) {
       SCOPED_TRACE(fmt::format("{} standbys, {} ms", standby_count, to_milliseconds(delay)));
@@ -109,7 +73,7 @@ TEST_P(DeletedRecordTest, PausedPrimaryRestoresTheRecordOfSealedStandbys) {
       ASSERT_TRUE(cluster->run_until(
           [&] { return count_events(NodeEventKind::kTakeoverStarted) > 0; }, 1s));
       cluster->run_for(delay);
-      delete_keys(GetParam());
+      get_store_data().clear();
       cluster->run_for(200ms);
       primary.set_conditions({});
       expect_running_match();
@@ -118,29 +82,13 @@ TEST_P(DeletedRecordTest, PausedPrimaryRestoresTheRecordOfSealedStandbys) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Keys, DeletedRecordTest, testing::Bool(),
-                         [](const auto& test) { return test.param ? "All" : "Record"; });
-
-TEST_F(DeletionTest, LateWriteOfARestorationDoesNotCommit) {
-  start_observed_cluster();
-  create_match("m");
-  delete_keys(/*deletes_all=*/false);
-  ASSERT_TRUE(cluster->run_until([&] { return has_record(); }, 4s));
-  fail_over();
-  delete_keys(/*deletes_all=*/false);
-  for (const StoreRequest& write : creating_writes) {
-    EXPECT_THAT(get_store_data().execute(write).entries, IsEmpty());
-  }
-  expect_running_match();
-}
-
 TEST_F(DeletionTest, CreatorWhoseRecordIsDeletedBeforeItsAnswerLeads) {
   start_cluster({.cluster = {.node_count = 6}});
   // An attempt without an answer commits first.
   cluster->get_store().set_observer([this, is_first = true](const StoreRequest& request) mutable {
-    if (request.is_write() && request.key == get_match_key("m") && std::exchange(is_first, false)) {
-      get_store_data().execute(request);
-      delete_keys(/*deletes_all=*/false);
+    if (std::holds_alternative<StoreRegisterMatch>(request) && std::exchange(is_first, false)) {
+      EXPECT_TRUE(get_store_data().execute(request).is_ok());
+      get_store_data().clear();
     }
   });
   match = create_match("m");
@@ -148,23 +96,23 @@ TEST_F(DeletionTest, CreatorWhoseRecordIsDeletedBeforeItsAnswerLeads) {
   EXPECT_EQ(read_record().primary, match.primary);
 }
 
-TEST_F(DeletionTest, MatchWithoutARecordIsNotDeniedUntilItsResultIsAcknowledged) {
+TEST_F(DeletionTest, MatchWithoutARowIsNotDeniedInRecoveryMode) {
   play_match();
   end_match();
   const std::vector<SimulatedNode*> holders = find_holders();
   for (SimulatedNode* holder : holders) {
     holder->kill();
   }
-  delete_keys(/*deletes_all=*/false);
+  get_store_data().clear();
+  ASSERT_TRUE(get_store_data().execute(StoreSetRecoveryMode{true}).is_ok());
   const int node_index = find_uninvolved_node(match);
   for (const ControlRequest& request : {ControlRequest(GetResultRequest{"m"}),
                                         ControlRequest(CreateMatchRequest{make_test_spec("m")})}) {
-    EXPECT_THAT(get_error(request, node_index), is_error(StatusCode::kUnavailable, "claims/m"));
+    EXPECT_EQ(get_error(request, node_index).get_code(), StatusCode::kUnavailable);
   }
   holders.at(0)->restart();
   EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
   call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
-  EXPECT_THAT(get_store_data().execute({.key = get_claim_key("m")}).entries, IsEmpty());
 }
 
 TEST_F(DeletionTest, MatchThatLosesItsNodesBeforeItsFirstTickIsAborted) {
@@ -173,16 +121,16 @@ TEST_F(DeletionTest, MatchThatLosesItsNodesBeforeItsFirstTickIsAborted) {
                           [](const ControlResponse&) {});
   ASSERT_TRUE(cluster->run_until([&] { return has_record(); }, 1s));
   stop_cluster();
-  delete_keys(/*deletes_all=*/false);
+  get_store_data().clear();
   restart_cluster_after_power_loss();
   cluster->run_for(10s);
   EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}).phase, MatchPhase::kAborted);
   EXPECT_EQ(create_match("m").phase, MatchPhase::kAborted);
 }
 
-TEST_F(DeletionTest, RestartedNodesDoNotGiveAwayTheIdOfAMatchWhoseKeysAreGone) {
+TEST_F(DeletionTest, RestartedNodesDoNotGiveAwayTheIdOfAMatchWhoseRowIsGone) {
   play_match();
-  delete_keys(/*deletes_all=*/true);
+  get_store_data().clear();
   const int node_index = find_uninvolved_node(match);
   for (int index = 0; index < cluster->get_node_count(); ++index) {
     SimulatedNode& node = cluster->get_node(index);
@@ -197,21 +145,6 @@ TEST_F(DeletionTest, RestartedNodesDoNotGiveAwayTheIdOfAMatchWhoseKeysAreGone) {
   expect_running_match();
 }
 
-TEST_F(DeletionTest, CreationWhoseKeysAreDeletedBeforeItsAnswerIsNeverDenied) {
-  start_cluster();
-  // The repeat finds the record of an attempt whose primary is gone.
-  match = create_match("m");
-  cluster->find_node(match.primary.worker.node).kill();
-  for (const ReplicaEndpoint& standby : match.standbys) {
-    cluster->find_node(standby.worker.node).wipe_disk();
-  }
-  cluster->get_queue().post(cluster->get_time() + 100ms,
-                            [&] { delete_keys(/*deletes_all=*/true); });
-  EXPECT_EQ(
-      get_error(CreateMatchRequest{make_test_spec("m")}, find_uninvolved_node(match)).get_code(),
-      StatusCode::kUnavailable);
-}
-
 TEST_F(DeletionTest, CreationsResumeSecondsAfterTheStoreIsEmptied) {
   start_cluster({.cluster = {.node_count = 4, .threads_per_node = 2}});
   cluster->run_for(5s);
@@ -220,7 +153,7 @@ TEST_F(DeletionTest, CreationsResumeSecondsAfterTheStoreIsEmptied) {
   create_match("m");
 }
 
-TEST_F(DeletionTest, OneRequestPerMachineFindsEveryDeletedRecord) {
+TEST_F(DeletionTest, BatchedReportsRestoreEveryRow) {
   constexpr int kNodeCount = 3;
   constexpr int kMatchCount = 360;  // More per machine than one request holds.
   start_cluster({.cluster = {.node_count = kNodeCount, .threads_per_node = 8}});
@@ -234,24 +167,19 @@ TEST_F(DeletionTest, OneRequestPerMachineFindsEveryDeletedRecord) {
     cluster->run_for(5ms);
   }
   const auto list_records = [&] {
-    return get_store_data()
-        .execute({.kind = Kind::kList,
-                  .key = std::string(kMatchKeyPrefix),
-                  .range_end = std::string(kMatchKeyRangeEnd)})
-        .entries;
+    return get_store_data().execute(StoreListMatches{"", 2 * std::size_t{kMatchCount}})->matches;
   };
   cluster->run_for(1s);
   ASSERT_EQ(list_records().size(), kMatchCount);
-  int read_count = 0;
+  int report_count = 0;
   cluster->get_store().set_observer([&](const StoreRequest& request) {
-    read_count += request.kind == Kind::kGet && request.key.starts_with(kMatchKeyPrefix) ? 1 : 0;
+    report_count += std::holds_alternative<StoreReportMatches>(request) ? 1 : 0;
   });
   cluster->run_for(3s);
-  EXPECT_LE(read_count, 6 * kNodeCount);
+  EXPECT_LE(report_count, 6 * kNodeCount);
 
-  for (const StoreEntry& record : list_records()) {
-    get_store_data().execute(make_delete_request(record));
-  }
+  cluster->get_store().set_observer({});
+  get_store_data().clear();
   cluster->run_for(3s);
   EXPECT_EQ(list_records().size(), kMatchCount);
   EXPECT_EQ(count_events(NodeEventKind::kMatchAborted), 0);

@@ -1,4 +1,4 @@
-// A result that takes many datagrams crosses a network between the nodes that loses 15% of them.
+// A match ends although the network between the nodes loses 15% of the datagrams.
 #include "node/result_fixture.h"
 
 namespace tickwire::test {
@@ -25,12 +25,14 @@ class LossyPeerLinkTest : public ResultTest {
   }
 };
 
-TEST_F(LossyPeerLinkTest, LastCopyIsDuplicated) {
+TEST_F(LossyPeerLinkTest, ResultOutlivesTheDisksOfItsStandbys) {
   for (const ReplicaEndpoint& standby : match.standbys) {
     get_node(standby).wipe_disk();
   }
-  ASSERT_EQ(count_files(".twa"), 1);
-  EXPECT_TRUE(cluster->run_until([&] { return count_files(".twa") == 2; }, 30s));
+  const MatchResult result = expect_complete_archive();
+  EXPECT_EQ(result.phase, MatchPhase::kEnded);
+  EXPECT_FALSE(result.may_lack_events);
+  EXPECT_GE(result.event_count, kStormCount * kStormEventCount);
 }
 
 }  // namespace

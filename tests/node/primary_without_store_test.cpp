@@ -1,6 +1,5 @@
 // Drains of a match's nodes while its primary has lost only its link to the store.
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -105,8 +104,7 @@ TEST_F(PrimaryWithoutStoreTest, DrainDuringAnOutageOfTheStoreStopsNoPlay) {
   EXPECT_FALSE(get_node(match.primary).is_running());
 }
 
-// The draining standby would take over, hand the match back, and be asked again.
-TEST_F(PrimaryWithoutStoreTest, DrainOfTheOnlyNodeWithTheStoreCausesNoRepeatedTakeovers) {
+TEST_F(PrimaryWithoutStoreTest, DrainOfTheOnlyNodeWithTheStoreCausesNoTakeover) {
   for (const int standby_count : {1, 2}) {
     players.clear();
     events.clear();
@@ -117,7 +115,7 @@ TEST_F(PrimaryWithoutStoreTest, DrainOfTheOnlyNodeWithTheStoreCausesNoRepeatedTa
     }
     get_node(match.standbys[0]).start_drain();
     expect_play(25s);
-    EXPECT_LE(count_events(NodeEventKind::kTakeoverStarted), standby_count == 1 ? 1 : 0);
+    EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
   }
 }
 
@@ -138,22 +136,20 @@ TEST_F(PrimaryWithoutStoreTest, EndOfAnOutageDuringADrainCausesNoTakeover) {
   }
 }
 
-using PrimaryWithoutStoreKnownIssueTest = PrimaryWithoutStoreTest;
-
-TEST_F(PrimaryWithoutStoreKnownIssueTest, DrainFinishesIfAStandbyLacksTheStoreToo) {
+TEST_F(PrimaryWithoutStoreTest, DrainFinishesIfAStandbyLacksTheStoreToo) {
   start_playing(/*node_count=*/4, /*standby_count=*/2);
   get_node(match.standbys[1]).set_conditions({.blocks_store = true});
   get_node(match.standbys[0]).start_drain();
   expect_play(25s);
-  expect_known_failure([&] { EXPECT_FALSE(get_node(match.standbys[0]).is_running()); });
+  EXPECT_FALSE(get_node(match.standbys[0]).is_running());
 }
 
-TEST_F(PrimaryWithoutStoreKnownIssueTest, DrainFinishesIfAStandbyHasFailed) {
+TEST_F(PrimaryWithoutStoreTest, DrainFinishesIfAStandbyHasFailed) {
   start_playing(/*node_count=*/5, /*standby_count=*/2);
   get_node(match.standbys[1]).kill();
   get_node(match.standbys[0]).start_drain();
   expect_play(25s);
-  expect_known_failure([&] { EXPECT_FALSE(get_node(match.standbys[0]).is_running()); });
+  EXPECT_FALSE(get_node(match.standbys[0]).is_running());
 }
 
 }  // namespace

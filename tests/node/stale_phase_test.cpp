@@ -1,6 +1,5 @@
 // Answers of a replica that has been cut off while its match has ended elsewhere.
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -127,9 +126,7 @@ TEST_F(StalePhaseTest, StandbyIssuesNoTokenWhenItsPartitionHealsAfterTheEnd) {
   }
 }
 
-using StalePhaseKnownIssueTest = StalePhaseTest;
-
-TEST_F(StalePhaseKnownIssueTest, StandbyWithoutTheStoreAndItsPeersIssuesNoTokenAfterTheEnd) {
+TEST_F(StalePhaseTest, StandbyWithoutTheStoreAndItsPeersIssuesNoTokenAfterTheEnd) {
   start_cluster({.cluster = {.node_count = 7}});
   cluster->run_for(10s);
   const MatchSummary match = create_match("m");
@@ -141,10 +138,10 @@ TEST_F(StalePhaseKnownIssueTest, StandbyWithoutTheStoreAndItsPeersIssuesNoTokenA
   cluster->run_for(200ms);
   ASSERT_TRUE(call_replica_node(match.primary, EndMatchRequest{"m"}).status.is_ok());
   const Status status = call_replica_node(match.standbys[1], IssueTokenRequest{"m", "p"}).status;
-  expect_known_failure([&] { EXPECT_FALSE(status.is_ok()); });
+  EXPECT_FALSE(status.is_ok());
 }
 
-TEST_F(StalePhaseKnownIssueTest, MajorityWithoutTheStoreIssuesNoTokenAfterTheEnd) {
+TEST_F(StalePhaseTest, MajorityWithoutTheStoreIssuesNoTokenAfterTheEnd) {
   start_cluster({.cluster = {.node_count = 7}});
   cluster->run_for(10s);
   const MatchSummary match = create_match("m");
@@ -158,7 +155,7 @@ TEST_F(StalePhaseKnownIssueTest, MajorityWithoutTheStoreIssuesNoTokenAfterTheEnd
   cluster->run_for(200ms);
   ASSERT_TRUE(call_replica_node(match.primary, EndMatchRequest{"m"}).status.is_ok());
   const Status status = call_replica_node(match.standbys[1], IssueTokenRequest{"m", "p"}).status;
-  expect_known_failure([&] { EXPECT_FALSE(status.is_ok()); });
+  EXPECT_FALSE(status.is_ok());
 }
 
 }  // namespace

@@ -39,9 +39,11 @@ class ZonePartitionTest : public ClusterTest {
   }
 
   MatchConfig read_record(int match_index) {
-    const StoreResponse response =
-        cluster->get_store().get_data().execute({.key = get_match_key(make_match_id(match_index))});
-    return *parse_match_config(response.entries.at(0).value);
+    return cluster->get_store()
+        .get_data()
+        .execute(StoreGetMatch{make_match_id(match_index)})
+        ->match.value()
+        .record;
   }
 
   // Requires that each match still has its player.

@@ -1,0 +1,114 @@
+// Nodes that reach the store, but only some of the other nodes.
+#include "node/voting_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class PeerPartitionTest : public VotingTest {
+ protected:
+  void start_playing(int node_count) {
+    start_match(node_count);
+    join_match({"m", "player"});
+  }
+
+  // Two machines without a replica reach only each other and the store.
+  void partition_minority() {
+    for (int index = 0, count = 0; count < 2; ++index) {
+      if (std::ranges::count(get_replicas(), index, get_node_index) == 0) {
+        cluster->get_node(index).set_conditions({.is_partitioned_from_peers = true});
+        ++count;
+      }
+    }
+  }
+
+  void expect_match_to_play() {
+    const std::size_t event_count = players.back().get_events().size();
+    cluster->run_for(2s);
+    EXPECT_GT(players.back().get_events().size(), event_count);
+    EXPECT_EQ(read_phase(), MatchPhase::kRunning);
+  }
+};
+
+TEST_F(PeerPartitionTest, PartitionedMinorityAbortsNoHealthyMatch) {
+  start_playing(7);
+  partition_minority();
+  cluster->run_for(1min);
+  expect_match_to_play();
+  EXPECT_EQ(read_record().term, 1U);
+  EXPECT_EQ(count_events(NodeEventKind::kMatchUnresolved), 0);
+}
+
+TEST_F(PeerPartitionTest, IsolatedNodeDoesNotReportAHealthyMatchAsUnresolved) {
+  start_playing(7);
+  set_conditions(get_replicas(), {.blocks_store = true});
+  get_node(voters.back()).set_conditions({.is_partitioned_from_peers = true});
+  EXPECT_FALSE(wait_for_phase(MatchPhase::kUnresolved, 3min));
+  EXPECT_EQ(get_error(GetMatchRequest{"m"}, get_node_index(voters.back())).get_code(),
+            StatusCode::kUnavailable);
+}
+
+TEST_F(PeerPartitionTest, MatchWithoutALiveReplicaIsUnresolvedDuringAPartition) {
+  start_playing(7);
+  partition_minority();
+  apply_to_nodes(get_replicas(), &SimulatedNode::kill);
+  EXPECT_TRUE(wait_for_phase(MatchPhase::kUnresolved, 20s));
+}
+
+TEST_F(PeerPartitionTest, IsolatedStandbyAbortsNoMatchThatPlays) {
+  start_playing(3);
+  get_node(match.primary).set_conditions({.blocks_store = true});
+  get_node(match.standbys.at(1)).set_conditions({.is_partitioned_from_peers = true});
+  cluster->run_for(3min);
+  expect_match_to_play();
+  EXPECT_EQ(count_events(NodeEventKind::kMatchUnresolved), 0);
+}
+
+TEST_F(PeerPartitionTest, MatchResumesAfterAllLinksBetweenItsReplicasHaveFailed) {
+  start_playing(3);
+  get_node(match.primary).set_conditions({.is_partitioned_from_peers = true});
+  get_node(match.standbys.at(0)).set_conditions({.is_paused = true});
+  cluster->run_for(30s);
+  set_all_conditions({});
+  cluster->run_for(2s);
+  expect_match_to_play();
+}
+
+TEST_F(PeerPartitionTest, MatchWhoseReplicasCannotSendIsNotAborted) {
+  start_playing(5);
+  set_conditions(get_replicas(), {.egress_kbit_s = 0.001});
+  cluster->run_for(30s);
+  EXPECT_FALSE(read_record().is_final());
+}
+
+TEST_F(PeerPartitionTest, MatchThatWaitsForAnIsolatedReplicaIsAborted) {
+  for (const std::size_t isolated_index : {0U, 1U}) {
+    start_match(/*node_count=*/5);
+    get_node(voters[isolated_index]).set_conditions({.is_partitioned_from_peers = true});
+    get_node(voters[1 - isolated_index]).kill();
+    EXPECT_TRUE(wait_for_phase(MatchPhase::kAborted, 90s));
+  }
+}
+
+TEST_F(PeerPartitionTest, MatchWhoseStandbysAreSeparatedIsUnresolvedWhileOthersPlay) {
+  start_match(/*node_count=*/5);
+  get_node(match.standbys[0]).set_conditions({.is_partitioned_from_peers = true});
+  cluster->get_node(find_uninvolved_node(match))
+      .set_conditions({.is_partitioned_from_peers = true});
+  get_node(match.primary).kill();
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    if (cluster->get_node(index).is_running()) {
+      MatchSpec spec = make_test_spec(fmt::format("other-{}", index));
+      spec.standby_count = 1;
+      call<MatchStatus>(CreateMatchRequest{spec}, index);
+    }
+  }
+  cluster->run_for(2min);
+  // Each side has two of the five voters.
+  EXPECT_EQ(read_phase(), MatchPhase::kUnresolved);
+  set_all_conditions({});
+  get_node(match.primary).restart();
+  EXPECT_TRUE(wait_for_phase(MatchPhase::kAborted));
+}
+
+}  // namespace
+}  // namespace tickwire::test
