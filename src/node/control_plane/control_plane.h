@@ -29,7 +29,7 @@ class ControlPlane {
 
   // `options.endpoint` has an id and a peer address of its own. `workers` are the endpoints of the
   // node's workers, by index. `game` and `io` must outlive the control plane.
-  ControlPlane(WorkerOptions options, std::vector<WorkerEndpoint> workers,
+  ControlPlane(WorkerOptions options, const std::vector<WorkerEndpoint>& workers,
                const GameDefinition& game, ServiceIo& io, TimePoint now);
   ~ControlPlane();
 

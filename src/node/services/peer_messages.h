@@ -79,8 +79,13 @@ struct RpcResponseMessage {
   TICKWIRE_FIELDS(call_id, body)
 };
 
-using PeerMessage =
-    std::variant<ReplicaMessage, ReplicaGoneMessage, RpcRequestMessage, RpcResponseMessage>;
+struct VoterEnvelope {
+  ByteSpan body;
+  TICKWIRE_FIELDS(body)
+};
+
+using PeerMessage = std::variant<ReplicaMessage, ReplicaGoneMessage, RpcRequestMessage,
+                                 RpcResponseMessage, VoterEnvelope>;
 
 inline Peer to_peer(const WorkerEndpoint& worker) { return {worker.id, worker.peer_address}; }
 

@@ -10,7 +10,6 @@
 namespace tickwire {
 
 class Keyring;
-enum class RpcMethod : std::uint8_t;
 
 // Also the options of a node's control plane, whose `worker_index` is `worker_count`.
 struct WorkerOptions {
@@ -33,8 +32,6 @@ struct WorkerOptions {
   std::map<ReplicaId, Bytes> recovered_voter_entries{};
   bool allows_fault_injection = false;
   CrashHook crash_hook;  // Optional.
-  // Optional, for the simulator. Returns true if a call of the method gets no answer.
-  std::function<bool(RpcMethod)> ignores_rpc_method;
   // Optional. Returns why the node takes no new matches, or "". Must not wait for I/O.
   std::function<std::string()> get_unready_reason;
 };

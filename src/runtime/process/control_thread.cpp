@@ -34,10 +34,10 @@ ControlState ControlThread::get_state() const {
   return state_;
 }
 
-void ControlThread::run_loop(std::vector<WorkerEndpoint> workers) {
+void ControlThread::run_loop(const std::vector<WorkerEndpoint>& workers) {
   set_thread_name("control");
   update_faults();
-  ControlPlane control_plane(std::move(options_), std::move(workers), services_.game, *this,
+  ControlPlane control_plane(std::move(options_), workers, services_.game, *this,
                              read_monotonic_clock());
   while (!is_stopping_) {
     update_faults();

@@ -26,7 +26,7 @@ class ControlThread final : public ServiceThread<ControlPlane, ServiceIo> {
   [[nodiscard]] ControlState get_state() const;
 
  private:
-  void run_loop(std::vector<WorkerEndpoint> workers);
+  void run_loop(const std::vector<WorkerEndpoint>& workers);
   void publish_state(const ControlPlane& control_plane, TimePoint now);
 
   WorkerOptions options_;

@@ -1,0 +1,180 @@
+#include "node/control_plane/control_plane.h"
+
+#include "node/directory/node_directory.h"
+#include "node/outbox/outbox.h"
+#include "node/requests/request_router.h"
+#include "node/services/worker_stopped.h"
+#include "node/voting/match_locator.h"
+#include "node/voting/outcome_recovery.h"
+
+namespace tickwire {
+
+class ControlPlane::Implementation final : private PeerReceiver {
+ public:
+  Implementation(WorkerOptions options, const std::vector<WorkerEndpoint>& workers,
+                 const GameDefinition& game, ServiceIo& io, TimePoint now)
+      : context(std::move(options), game, io, now), directory(context, workers) {
+    context.messages.subscribe<WorkerStopped>(
+        [this](const WorkerStopped&) { ++stopped_worker_count_; });
+  }
+
+  // Runs `function` as one call from the driver at `now`.
+  void run_call(TimePoint now, const auto& function) {
+    context.scheduler.set_now(now);
+    function();
+    context.link.flush(context.io.get_peer_sink());
+    context.link.expire_peers(now);
+  }
+
+  void handle_peer_datagram(const Address& source, std::span<std::byte> datagram) {
+    const std::uint64_t forged_count = context.link.get_stats().forged_datagram_count;
+    context.link.handle_datagram(datagram, context.get_now(), *this);
+    if (context.link.get_stats().forged_datagram_count != forged_count) {
+      directory.handle_forged_datagram(source, datagram);
+    }
+  }
+
+  void start_stopping(MembershipState state) {
+    directory.set_state(state);
+    is_draining_ |= state == MembershipState::kDraining;
+    if (!std::exchange(has_started_stopping_, true)) {
+      outbox.start_drain();
+      stop_when_empty();
+    }
+  }
+
+  [[nodiscard]] bool is_empty() const {
+    return stopped_worker_count_ == context.options.worker_count && outbox.is_drained();
+  }
+
+  ServiceContext context;
+  NodeDirectory directory;
+  VoterRegistry voters{context};
+  MatchLocator locator{context, voters};
+  OutcomeRecovery recovery{context, voters};
+  Outbox outbox{context, voters};
+  RequestRouter router{context, locator};
+  TimePoint min_stop_time = TimePoint::min();
+  bool refuses_requests = false;
+  bool is_stopped = false;
+
+ private:
+  static constexpr Duration kStopCheckInterval = 50ms;
+
+  void stop_when_empty() {
+    refuses_requests = is_empty() && context.get_now() >= min_stop_time;
+    if (refuses_requests && is_draining_) {
+      router.start_drain();
+    }
+    if (refuses_requests && router.is_idle()) {
+      directory.deregister([this] { is_stopped = true; });
+    } else {
+      context.scheduler.run_after(kStopCheckInterval, [this] { stop_when_empty(); });
+    }
+  }
+
+  void handle_peer_message(const Peer& source, ByteSpan bytes) override {
+    PeerMessage message;
+    if (!deserialize(bytes, message)) {
+      return;
+    }
+    if (const auto* const request = std::get_if<RpcRequestMessage>(&message)) {
+      context.rpc.handle_request(source, *request);
+    } else if (const auto* const response = std::get_if<RpcResponseMessage>(&message)) {
+      context.rpc.handle_response(source, *response);
+    }
+  }
+
+  void handle_peer_successor(const Peer& peer, WorkerId successor) override {
+    context.rpc.record_successor(peer.id, successor);
+  }
+
+  void handle_peer_gone(const Peer& peer) override { context.rpc.handle_peer_gone(peer); }
+
+  std::size_t stopped_worker_count_ = 0;
+  bool has_started_stopping_ = false;
+  bool is_draining_ = false;
+};
+
+ControlPlane::ControlPlane(WorkerOptions options, const std::vector<WorkerEndpoint>& workers,
+                           const GameDefinition& game, ServiceIo& io, TimePoint now)
+    : implementation_(
+          std::make_unique<Implementation>(std::move(options), workers, game, io, now)) {}
+
+ControlPlane::~ControlPlane() = default;
+
+void ControlPlane::handle_peer_datagram(const Address& source, std::span<std::byte> datagram,
+                                        TimePoint now) {
+  implementation_->run_call(now, [&] { implementation_->handle_peer_datagram(source, datagram); });
+}
+
+void ControlPlane::handle_store_response(std::uint64_t request_id, Result<StoreResponse> response,
+                                         TimePoint now) {
+  implementation_->run_call(now, [&] {
+    implementation_->context.store.handle_response(request_id, std::move(response));
+  });
+}
+
+void ControlPlane::handle_archive_completion(std::uint64_t task_id, TimePoint now) {
+  implementation_->run_call(now,
+                            [&] { implementation_->context.archive.handle_completion(task_id); });
+}
+
+void ControlPlane::handle_local_message(const LocalMessage& message, TimePoint now) {
+  implementation_->run_call(now,
+                            [&] { implementation_->context.messages.handle_message(message); });
+}
+
+void ControlPlane::handle_control_request(ControlRequest request, ResponseCallback respond,
+                                          TimePoint now) {
+  if (implementation_->refuses_requests) {
+    respond({Status(StatusCode::kUnavailable, "the node is stopping; use another")});
+    return;
+  }
+  implementation_->run_call(
+      now, [&] { implementation_->router.handle_request(std::move(request), std::move(respond)); });
+}
+
+bool ControlPlane::run_next_task(TimePoint now) {
+  if (get_next_deadline() > now) {
+    return false;
+  }
+  implementation_->run_call(now, [&] { implementation_->context.scheduler.run_next_timer(); });
+  return true;
+}
+
+TimePoint ControlPlane::get_next_deadline() const {
+  return implementation_->context.scheduler.get_next_deadline();
+}
+
+void ControlPlane::set_keyring(std::shared_ptr<const Keyring> keyring, TimePoint now) {
+  implementation_->context.link.set_keyring(keyring);
+  implementation_->context.options.keyring = std::move(keyring);
+  implementation_->run_call(now, [&] { implementation_->directory.handle_keyring_change(); });
+}
+
+void ControlPlane::start_cordon(TimePoint now) {
+  implementation_->run_call(now,
+                            [&] { implementation_->start_stopping(MembershipState::kCordoned); });
+}
+
+void ControlPlane::start_drain(TimePoint now) {
+  implementation_->run_call(now,
+                            [&] { implementation_->start_stopping(MembershipState::kDraining); });
+}
+
+void ControlPlane::set_min_stop_time(TimePoint time) { implementation_->min_stop_time = time; }
+
+bool ControlPlane::is_ready() const { return implementation_->directory.is_ready(); }
+
+bool ControlPlane::is_stopped() const { return implementation_->is_stopped; }
+
+ControlPlaneStats ControlPlane::get_stats() const {
+  const Outbox& outbox = implementation_->outbox;
+  return {.outbox_file_count = outbox.get_file_count(),
+          .pending_upload_count = outbox.get_pending_count(),
+          .last_upload_time = outbox.get_last_upload_time(),
+          .is_empty = implementation_->is_empty()};
+}
+
+}  // namespace tickwire
