@@ -3,17 +3,17 @@
 //
 //   control_bench PATH_OF_TICKWIRE NODES MATCHES [--end-matches | --waves]
 //
-// With --end-matches, each match is ended a second after its creation. With --waves, etcd has
-// three members; after the creations one of three zones fails, and then all matches end at once.
-// journal/store-congestion.md has those results.
+// With --end-matches, each match is ended a second after its creation. With --waves, the store
+// has three members; after the creations one of three zones fails while the store is down, and then
+// all matches end at once.
 #include <csignal>
 #include <fstream>
 #include <latch>
 #include <thread>
 
 #include "common/histogram.h"
+#include "common/text.h"
 #include "local_cluster/local_cluster.h"
-#include "runtime/etcd/etcd_protocol.h"
 #include "runtime/http/json_mapping.h"
 #include "runtime/system/system.h"
 
@@ -23,12 +23,13 @@ namespace {
 constexpr int kCreationsPerSecond = 200;
 constexpr Duration kIdleTime = 3s;
 constexpr std::size_t kZoneCount = 3;
+constexpr std::size_t kStoreMemberCount = 3;
 constexpr Duration kZoneLossTime = 8s;
 constexpr Duration kEndBurstDuration = 8s;
 
 Json measure_idle_cost(const LocalCluster& cluster) {
   const ProcessUsage nodes = cluster.get_node_usage();
-  const ProcessUsage etcd = cluster.get_etcd_usage();
+  const ProcessUsage store = cluster.get_store_usage();
   std::this_thread::sleep_for(kIdleTime);
   const auto node_count = static_cast<double>(cluster.get_nodes().size());
   const auto to_percent = [](Duration cpu_time) {
@@ -37,7 +38,7 @@ Json measure_idle_cost(const LocalCluster& cluster) {
   return {{"cpu_percent_per_node",
            to_percent(cluster.get_node_usage().cpu_time - nodes.cpu_time) / node_count},
           {"rss_mib_per_node", static_cast<double>(nodes.resident_bytes >> 20) / node_count},
-          {"etcd_cpu_percent", to_percent(cluster.get_etcd_usage().cpu_time - etcd.cpu_time)}};
+          {"store_cpu_percent", to_percent(cluster.get_store_usage().cpu_time - store.cpu_time)}};
 }
 
 // A request's latency counts from its scheduled time, so a stall cannot hide the requests behind
@@ -98,9 +99,15 @@ Json summarize_event_times(const LocalCluster& cluster, std::string_view event,
           {"max_ms", times_ms.get_max()}};
 }
 
+void signal_store(LocalCluster& cluster, int signal_number) {
+  for (std::size_t index = 0; index < kStoreMemberCount; ++index) {
+    cluster.signal_store_member(index, signal_number);
+  }
+}
+
 // Stops the nodes of the first zone. Unlike SIGKILL, SIGSTOP does not wait for each process.
 Json measure_zone_loss(LocalCluster& cluster) {
-  const Duration etcd_cpu_time = cluster.get_etcd_usage().cpu_time;
+  signal_store(cluster, SIGSTOP);
   const TimePoint start_time = read_monotonic_clock();
   for (std::size_t index = 0; index < cluster.get_nodes().size(); index += kZoneCount) {
     cluster.signal_node(index, SIGSTOP);
@@ -109,14 +116,14 @@ Json measure_zone_loss(LocalCluster& cluster) {
   for (std::size_t index = 0; index < cluster.get_nodes().size(); index += kZoneCount) {
     cluster.signal_node(index, SIGKILL);
   }
+  signal_store(cluster, SIGCONT);
   return {{"takeovers", summarize_event_times(cluster, "primary_changed", start_time)},
           {"complete_sets", summarize_event_times(cluster, "standby_set_complete", start_time)},
-          {"etcd_cpu_s", to_seconds(cluster.get_etcd_usage().cpu_time - etcd_cpu_time)}};
+          {"aborts", summarize_event_times(cluster, "match_aborted", start_time)}};
 }
 
-// A read of etcd every 20 ms shows how long a takeover would have waited.
 Json measure_end_burst(const LocalCluster& cluster, int match_count) {
-  const Duration etcd_cpu_time = cluster.get_etcd_usage().cpu_time;
+  const Duration store_cpu_time = cluster.get_store_usage().cpu_time;
   const TimePoint start_time = read_monotonic_clock();
   ApiClient api(cluster.get_api_client_options());
   for (std::size_t index = 0, node_index = 0; std::cmp_less(index, match_count); ++index) {
@@ -126,26 +133,20 @@ Json measure_end_burst(const LocalCluster& cluster, int match_count) {
     api.submit(cluster.get_nodes()[node_index].api_url, EndMatchRequest{std::to_string(index)},
                [](const ControlResponse&) {});
   }
-  Duration max_read_time{};
-  HttpClient http;
-  for (TimePoint now; (now = read_monotonic_clock()) < start_time + kEndBurstDuration;) {
-    static_cast<void>(fetch_etcd_key(http, cluster.get_etcd_endpoints().front(), "/probe", 5s));
-    max_read_time = std::max(max_read_time, read_monotonic_clock() - now);
-    std::this_thread::sleep_until(now + 20ms);
-  }
+  std::this_thread::sleep_until(start_time + kEndBurstDuration);
   return {{"ends", summarize_event_times(cluster, "match_ended", start_time)},
-          {"max_etcd_read_ms", to_milliseconds(max_read_time)},
-          {"etcd_cpu_s", to_seconds(cluster.get_etcd_usage().cpu_time - etcd_cpu_time)}};
+          {"store_cpu_s", to_seconds(cluster.get_store_usage().cpu_time - store_cpu_time)}};
 }
 
 void run_benchmark(const std::string& executable, std::size_t node_count, int match_count,
                    std::string_view option) {
   const bool has_request_bursts = option == "--waves";
   const TimePoint start_time = read_monotonic_clock();
-  const auto cluster = *LocalCluster::start({.executable = executable,
-                                             .node_count = node_count,
-                                             .zone_count = kZoneCount,
-                                             .etcd_member_count = has_request_bursts ? 3U : 1U});
+  const auto cluster =
+      *LocalCluster::start({.executable = executable,
+                            .node_count = node_count,
+                            .zone_count = kZoneCount,
+                            .store_member_count = has_request_bursts ? kStoreMemberCount : 1});
   Json result{{"node_count", node_count},
               {"start_s", to_seconds(read_monotonic_clock() - start_time)}};
   result["idle"] = measure_idle_cost(*cluster);
@@ -163,10 +164,13 @@ void run_benchmark(const std::string& executable, std::size_t node_count, int ma
 int main(int argc, char** argv) {
   const std::string_view option = argc == 5 ? argv[4] : "";
   const bool has_option = option == "--end-matches" || option == "--waves";
-  if (argc != (has_option ? 5 : 4) || std::atoi(argv[2]) < 3 || std::atoi(argv[3]) < 1) {
+  const auto read_argument = [&](int index) {
+    return tickwire::parse_integer<int>(argv[index]).value_or(0);
+  };
+  if (argc != (has_option ? 5 : 4) || read_argument(2) < 3 || read_argument(3) < 1) {
     fmt::print(stderr,
                "usage: control_bench PATH_OF_TICKWIRE NODES MATCHES [--end-matches | --waves]\n");
     return 2;
   }
-  tickwire::run_benchmark(argv[1], std::atoi(argv[2]), std::atoi(argv[3]), option);
+  tickwire::run_benchmark(argv[1], read_argument(2), read_argument(3), option);
 }

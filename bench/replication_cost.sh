@@ -6,7 +6,7 @@
 #   bench/replication_cost.sh GAME_SERVER SCENARIO_FILE [OPTION_OF_BOTS...]
 #
 # The figures are totals of all nodes over WINDOW_S seconds (20 by default) after the joins. The CPU
-# time includes etcd's. The standalone node has THREAD_COUNT workers (1 by default).
+# time includes SQLite's. The standalone node has THREAD_COUNT workers (1 by default).
 set -euo pipefail
 # shellcheck source=tests/support/background_jobs.sh
 source "$(dirname "$0")/../tests/support/background_jobs.sh"
@@ -26,12 +26,11 @@ read_counters() {
     for pid in "${server_pids[@]}"; do awk '{ print "cpu", $2, $14 + $15 }' "/proc/$pid/stat"; done
   } | awk -v rate="$(getconf CLK_TCK)" '
     /^cpu / { cpu += $NF / rate; if ($NF / rate > busiest) busiest = $NF / rate }
-    /^cpu .etcd. / { etcd += $NF / rate }
     /^tickwire_primary_ticks_total/ { ticks += $NF }
     /^tickwire_sent_bytes_total.*"peer"/ { peer += $NF }
     /^tickwire_journal_bytes/ { journal += $NF }
-    END { print cpu, busiest, etcd + 0, ticks, peer, journal }' |
-    jq -s '{ cpu: .[0], busiest: .[1], etcd: .[2], ticks: .[3], peer: .[4], journal: .[5] }'
+    END { print cpu, busiest, ticks, peer, journal }' |
+    jq -s '{ cpu: .[0], busiest: .[1], ticks: .[2], peer: .[3], journal: .[4] }'
 }
 
 # Plays on the nodes, whose keys are in $2, and prints the result under the name $1.
@@ -49,7 +48,6 @@ measure_nodes() {
     def per_tick(key): ($after[key] - $before[key]) / ($after.ticks - $before.ticks);
     { nodes: $name, cpu_us_per_match_tick: (per_tick("cpu") * 1e6 | round),
       busiest_node_us_per_match_tick: (per_tick("busiest") * 1e6 | round),
-      etcd_us_per_match_tick: (per_tick("etcd") * 1e6 | round),
       peer_bytes_per_match_tick: (per_tick("peer") | round),
       journal_bytes_per_match_tick: (per_tick("journal") | round),
       view_lag_ms: (.view_lag_ms | { p50, p999 }), downlink_kbit_s: .downlink_kbit_s.mean }' \

@@ -97,7 +97,8 @@ class Prober {
 };
 
 Status run_probes(std::span<char*> arguments) {
-  if (arguments.size() < 2 || std::atoi(arguments[1]) < 1) {
+  const int duration_s = arguments.size() < 2 ? 0 : parse_integer<int>(arguments[1]).value_or(0);
+  if (duration_s < 1) {
     return {StatusCode::kInvalidArgument,
             "usage: round_trip_bench BIND_ADDRESS SECONDS [PEER_ADDRESS...]"};
   }
@@ -112,7 +113,7 @@ Status run_probes(std::span<char*> arguments) {
     peers.push_back(*peer);
   }
   Prober prober(std::move(*socket), std::move(peers));
-  const TimePoint end_time = read_monotonic_clock() + std::atoi(arguments[1]) * 1s;
+  const TimePoint end_time = read_monotonic_clock() + duration_s * 1s;
   while (read_monotonic_clock() < end_time) {
     prober.send_probe();
     prober.receive_until(read_monotonic_clock() + kProbeInterval);

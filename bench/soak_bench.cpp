@@ -6,7 +6,9 @@
 #include <thread>
 
 #include "arena/game.h"
+#include "common/text.h"
 #include "local_cluster/local_cluster.h"
+#include "local_cluster/local_postgres.h"
 #include "runtime/disk/disk_file_system.h"
 #include "runtime/http/api_codec.h"
 #include "runtime/system/signals.h"
@@ -129,17 +131,11 @@ Json sample_node(const LocalCluster& cluster, std::size_t index) {
           {"disk_mib", disk_bytes >> 20}};
 }
 
-Json sample_etcd(const LocalCluster& cluster) {
-  Json sample{{"rss_kib", cluster.get_etcd_usage().resident_bytes >> 10}};
-  const std::string url = cluster.get_etcd_endpoints().front() + "/metrics";
-  for (const std::string& line : split_text(HttpClient().call({.url = url}).body, '\n')) {
-    const std::vector<std::string> words = split_text(line, ' ');
-    if (words[0] == "etcd_debugging_mvcc_keys_total" ||
-        words[0] == "etcd_mvcc_db_total_size_in_use_in_bytes") {
-      sample[words[0]] = std::stod(words[1]);
-    }
-  }
-  return sample;
+Json sample_store(const LocalCluster& cluster) {
+  const Result<std::string> size =
+      cluster.get_postgres().query_member(0, "SELECT pg_database_size(current_database())");
+  return {{"rss_kib", cluster.get_store_usage().resident_bytes >> 10},
+          {"disk_mib", std::stoull(*size) >> 20}};
 }
 
 // The first three nodes run without a break, so that a leak shows in them.
@@ -154,11 +150,12 @@ void inject_fault(LocalCluster& cluster, std::size_t fault_index) {
 
 void run_soak(const std::string& executable, int minute_count, Duration play_time) {
   const SignalReceiver signals{SIGINT, SIGTERM};
-  // The limits are low enough that the journal and etcd reach them within ten minutes.
+  // The limits are low enough that the journal and the outbox reach them within ten minutes.
   const auto cluster = *LocalCluster::start(
       {.executable = executable,
        .node_count = kNodeCount,
-       .node_arguments = {"--journal-quota-mib=32", "--etcd-record-retention-s=300"}});
+       .store_member_count = 1,
+       .node_arguments = {"--journal-quota-mib=32", "--outbox-retention-s=300"}});
   Backend backend(*cluster, play_time);
   std::vector<std::jthread> threads;
   while (threads.size() < kConcurrentMatchCount) {
@@ -173,7 +170,7 @@ void run_soak(const std::string& executable, int minute_count, Duration play_tim
     if (step * kFaultInterval % 1min == Duration::zero()) {
       Json sample{{"minute", step * kFaultInterval / 1min},
                   {"matches", backend.get_counts()},
-                  {"etcd", sample_etcd(*cluster)}};
+                  {"store", sample_store(*cluster)}};
       for (std::size_t index = 0; index < kNodeCount; ++index) {
         sample["nodes"].push_back(sample_node(*cluster, index));
       }
@@ -188,11 +185,14 @@ void run_soak(const std::string& executable, int minute_count, Duration play_tim
 }  // namespace tickwire
 
 int main(int argc, char** argv) {
-  if (argc < 3 || argc > 4 || std::atoi(argv[2]) < 1 || (argc == 4 && std::atoi(argv[3]) < 1)) {
+  const auto read_argument = [&](int index) {
+    return tickwire::parse_integer<int>(argv[index]).value_or(0);
+  };
+  if (argc < 3 || argc > 4 || read_argument(2) < 1 || (argc == 4 && read_argument(3) < 1)) {
     fmt::print(stderr, "usage: soak_bench PATH_OF_TICKWIRE MINUTES [MATCH_DURATION_MS]\n");
     return 2;
   }
   tickwire::run_soak(
-      argv[1], std::atoi(argv[2]),
-      argc == 4 ? std::chrono::milliseconds(std::atoi(argv[3])) : tickwire::kDefaultPlayTime);
+      argv[1], read_argument(2),
+      argc == 4 ? std::chrono::milliseconds(read_argument(3)) : tickwire::kDefaultPlayTime);
 }

@@ -89,38 +89,46 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The events or the result of a finished match could not be stored or read.
-      - alert: TickwireRecordLost
+      - alert: TickwireMatchUnresolved
         expr: >-
-          increase(tickwire_events_total{kind="record_lost"}[5m]) > 0
-          or tickwire:events_after_gap{kind="record_lost"}
+          increase(tickwire_events_total{kind="match_unresolved"}[5m]) > 0
+          or tickwire:events_after_gap{kind="match_unresolved"}
         labels: {severity: critical}
         annotations:
-          summary: A match's record has disappeared from etcd.
-      - alert: TickwireResultsUnacknowledged
-        expr: tickwire_unacknowledged_results > 200
+          summary: A match has lost the majority of its voters.
+      - alert: TickwireVotersMissing
+        expr: sum by (instance) (tickwire_matches_missing_voters) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A match has fewer voters than the cluster's machines allow.
+      - alert: TickwireMatchIdCollision
+        expr: >-
+          increase(tickwire_events_total{kind="match_id_collision"}[5m]) > 0
+          or tickwire:events_after_gap{kind="match_id_collision"}
+        labels: {severity: critical}
+        annotations:
+          summary: Two matches have the same id, so the store has lost commits.
+      - alert: TickwireUploadsPending
+        expr: tickwire_outbox_pending_uploads > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The backend does not acknowledge results, so they accumulate on disk and in etcd.
+          summary: Results of finished matches have not reached the store.
       - alert: TickwireJournalSlow
         expr: histogram_quantile(0.99, rate(tickwire_journal_commit_seconds_bucket[2m])) > 0.025
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: Over 1% of journal commits take more than 25 ms.
-      - alert: TickwireEtcdUnavailable
+      - alert: TickwireStoreUnavailable
         expr: >-
-          sum by (instance) (rate(tickwire_etcd_requests_total{outcome="failed"}[2m]))
-          / sum by (instance) (rate(tickwire_etcd_requests_total[2m])) > 0.5
+          sum by (instance) (rate(tickwire_store_requests_total{outcome="failed"}[2m]))
+          / sum by (instance) (rate(tickwire_store_requests_total[2m])) > 0.5
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Most etcd requests fail, so matches cannot be created or fail over.
-      - alert: TickwireEtcdAlarm
-        expr: max(tickwire_etcd_alarm) > 0
-        labels: {severity: critical}
-        annotations:
-          summary: etcd has an alarm such as NOSPACE, so matches cannot be created or fail over.
+          summary: Most requests to the store fail, so results and creations with a chosen id wait.
       - alert: TickwireOverloaded
         expr: min by (instance) (tickwire_snapshot_rate_limit_hertz) < 60
         for: 2m

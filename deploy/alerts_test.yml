@@ -76,10 +76,10 @@ tests:
         exp_samples: [{labels: '{instance="failing"}', value: 1}]
   - interval: 30s
     input_series:
-      - {series: 'tickwire_events_total{kind="record_lost",instance="healthy"}', values: 3x20}
-      - {series: 'tickwire_events_total{kind="record_lost",instance="failing"}', values: 0x8 1x12}
+      - {series: 'tickwire_events_total{kind="match_unresolved",instance="healthy"}', values: 3x20}
+      - {series: 'tickwire_events_total{kind="match_unresolved",instance="failing"}', values: 0x8 1x12}
     promql_expr_test:
-      - expr: count by (instance) (ALERTS{alertname="TickwireRecordLost",alertstate="firing"})
+      - expr: count by (instance) (ALERTS{alertname="TickwireMatchUnresolved",alertstate="firing"})
         eval_time: 8m
         exp_samples: [{labels: '{instance="failing"}', value: 1}]
   - interval: 30s
@@ -92,10 +92,10 @@ tests:
         exp_samples: [{labels: '{instance="failing"}', value: 1}]
   - interval: 30s
     input_series:
-      - {series: 'tickwire_unacknowledged_results{instance="healthy"}', values: 5x20}
-      - {series: 'tickwire_unacknowledged_results{instance="failing"}', values: 200+2x20}
+      - {series: 'tickwire_outbox_pending_uploads{instance="healthy"}', values: 0x18 2x2}
+      - {series: 'tickwire_outbox_pending_uploads{instance="failing"}', values: 1x20}
     promql_expr_test:
-      - expr: count by (instance) (ALERTS{alertname="TickwireResultsUnacknowledged",alertstate="firing"})
+      - expr: count by (instance) (ALERTS{alertname="TickwireUploadsPending",alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{instance="failing"}', value: 1}]
   - interval: 30s
@@ -112,12 +112,12 @@ tests:
         exp_samples: [{labels: '{instance="failing"}', value: 1}]
   - interval: 30s
     input_series:
-      - {series: 'tickwire_etcd_requests_total{instance="healthy",outcome="answered"}', values: 0+9x20}
-      - {series: 'tickwire_etcd_requests_total{instance="healthy",outcome="failed"}', values: 0+1x20}
-      - {series: 'tickwire_etcd_requests_total{instance="failing",outcome="answered"}', values: 5x20}
-      - {series: 'tickwire_etcd_requests_total{instance="failing",outcome="failed"}', values: 0+9x20}
+      - {series: 'tickwire_store_requests_total{instance="healthy",outcome="answered"}', values: 0+9x20}
+      - {series: 'tickwire_store_requests_total{instance="healthy",outcome="failed"}', values: 0+1x20}
+      - {series: 'tickwire_store_requests_total{instance="failing",outcome="answered"}', values: 5x20}
+      - {series: 'tickwire_store_requests_total{instance="failing",outcome="failed"}', values: 0+9x20}
     promql_expr_test:
-      - expr: count by (instance) (ALERTS{alertname="TickwireEtcdUnavailable",alertstate="firing"})
+      - expr: count by (instance) (ALERTS{alertname="TickwireStoreUnavailable",alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{instance="failing"}', value: 1}]
   - interval: 30s
@@ -161,15 +161,20 @@ tests:
         exp_samples: [{labels: '{instance="failing"}', value: 1}]
   - interval: 30s
     input_series:
-      - {series: 'tickwire_etcd_alarm{instance="a"}', values: 0x14 1x6}
-      - {series: 'tickwire_etcd_alarm{instance="b"}', values: 0x20}
+      - {series: 'tickwire_events_total{kind="match_id_collision",instance="healthy"}', values: 3x20}
+      - {series: 'tickwire_events_total{kind="match_id_collision",instance="failing"}', values: 0x8 1x12}
     promql_expr_test:
-      - expr: count by (instance) (ALERTS{alertname="TickwireEtcdAlarm",alertstate="firing"})
+      - expr: count by (instance) (ALERTS{alertname="TickwireMatchIdCollision",alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{instance="failing"}', value: 1}]
+  - interval: 30s
+    input_series:
+      - {series: 'tickwire_matches_missing_voters{instance="healthy"}', values: 0x20}
+      - {series: 'tickwire_matches_missing_voters{instance="failing"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TickwireVotersMissing",alertstate="firing"})
         eval_time: 10m
-        exp_samples: [{labels: '{}', value: 1}]
-      - expr: count by (instance) (ALERTS{alertname="TickwireEtcdAlarm",alertstate="firing"})
-        eval_time: 6m
-        exp_samples: []
+        exp_samples: [{labels: '{instance="failing"}', value: 1}]
   # After an outage of 10 minutes, the first samples already hold the events. "healthy" has counted
   # nothing since before the outage.
   - interval: 30s
@@ -188,8 +193,8 @@ tests:
       - {series: 'tickwire_journal_restored_segments_total{instance="failing"}', values: 0x20 _x20 1x30}
       - {series: 'tickwire_events_total{kind="archive_error",instance="healthy"}', values: 3x20 _x20 3x10}
       - {series: 'tickwire_events_total{kind="archive_error",instance="failing"}', values: 0x20 _x20 1x30}
-      - {series: 'tickwire_events_total{kind="record_lost",instance="healthy"}', values: 3x20 _x20 3x10}
-      - {series: 'tickwire_events_total{kind="record_lost",instance="failing"}', values: 0x20 _x20 1x30}
+      - {series: 'tickwire_events_total{kind="match_unresolved",instance="healthy"}', values: 3x20 _x20 3x10}
+      - {series: 'tickwire_events_total{kind="match_unresolved",instance="failing"}', values: 0x20 _x20 1x30}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 22m

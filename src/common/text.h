@@ -1,5 +1,7 @@
 #pragma once
 
+#include <charconv>
+#include <optional>
 #include <string_view>
 
 namespace tickwire {
@@ -17,6 +19,15 @@ constexpr std::string_view trim_text(std::string_view text) {
     return {};
   }
   return text.substr(first, text.find_last_not_of(kWhitespace) + 1 - first);
+}
+
+// Returns nullopt unless all of `text` is a decimal number in the range of `Integer`.
+template <class Integer>
+std::optional<Integer> parse_integer(std::string_view text) {
+  Integer value = 0;
+  const char* const end = text.data() + text.size();
+  const std::from_chars_result result = std::from_chars(text.data(), end, value);
+  return result.ec == std::errc() && result.ptr == end ? std::optional(value) : std::nullopt;
 }
 
 }  // namespace tickwire

@@ -327,6 +327,8 @@ Status LocalCluster::restart_store_member(std::size_t member_index) {
   return state_->postgres->restart_member(member_index);
 }
 
+LocalPostgres& LocalCluster::get_postgres() const { return *state_->postgres; }
+
 ProcessUsage LocalCluster::get_node_usage() const {
   ProcessUsage usage = sum_usage(state_->processes);
   usage.cpu_time += state_->veth ? state_->veth->get_receive_cpu_time() : Duration();

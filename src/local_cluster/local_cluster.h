@@ -14,6 +14,8 @@
 
 namespace tickwire {
 
+class LocalPostgres;
+
 enum class ClientNetwork : std::uint8_t {
   kLoopback,
   // A VethNetwork. The thread that starts the cluster is in the servers' namespace until it
@@ -95,11 +97,12 @@ class LocalCluster {
   // a killed process. Cheap enough to call every millisecond.
   std::vector<WorkerReport> read_node_reports(std::size_t node_index);
 
-  // These three require PostgreSQL. The first returns the index of its primary. Takes a few
+  // These four require PostgreSQL. The first returns the index of its primary. Takes a few
   // milliseconds, or 200 ms if a member is paused.
   Result<std::size_t> find_store_leader();
   void signal_store_member(std::size_t member_index, int signal_number);
   Status restart_store_member(std::size_t member_index);
+  [[nodiscard]] LocalPostgres& get_postgres() const;
 
   // Sums over all nodes, or all members. CPU time includes the processes that have exited, and
   // the kernel threads that receive on veth links.

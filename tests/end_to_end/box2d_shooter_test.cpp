@@ -1,4 +1,4 @@
-// The Box2D example on real nodes, etcd, sockets and disks. Asserts safety and no timing.
+// The Box2D example on real nodes, PostgreSQL, sockets and disks. Asserts safety and no timing.
 #include "box2d_shooter/bot.h"
 #include "box2d_shooter/game.h"
 #include "runtime/http/json_mapping.h"

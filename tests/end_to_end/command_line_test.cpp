@@ -1,6 +1,7 @@
 // The commands that run and operate nodes, as a user types them.
-#include "local_cluster/local_etcd.h"
+#include "local_cluster/local_postgres.h"
 #include "local_cluster/port_reservation.h"
+#include "runtime/sql/store_client.h"
 #include "support/cluster_fixture.h"
 
 namespace tickwire::test {
@@ -51,8 +52,12 @@ class CommandLineTest : public ClusterTest {
 
 TEST_F(CommandLineTest, ClusterUpLeavesNothingRunningAfterCtrlCOrAKill) {
   for (const int signal_number : {SIGINT, SIGKILL}) {
-    const Json description = start_in_background({"cluster", "up", "--nodes=2", "--json"});
-    std::vector<std::string> urls{description["etcd_endpoints"][0].get<std::string>() + "/version"};
+    const Json description =
+        start_in_background({"cluster", "up", "--nodes=2", "--store-members=1", "--json"});
+    const StoreOptions store{.url = description["store_url"],
+                             .requires_synchronous_standby = false};
+    EXPECT_TRUE(execute_store_request(store, StoreGetState{}).is_ok());
+    std::vector<std::string> urls;
     for (const Json& node : description["nodes"]) {
       urls.push_back(node["api_url"].get<std::string>() + "/readyz");
     }
@@ -65,6 +70,7 @@ TEST_F(CommandLineTest, ClusterUpLeavesNothingRunningAfterCtrlCOrAKill) {
     for (const std::string& url : urls) {
       EXPECT_TRUE(wait_until([&] { return !http.call({.url = url}).was_sent; })) << url;
     }
+    EXPECT_TRUE(wait_until([&] { return !execute_store_request(store, StoreGetState{}).is_ok(); }));
     const std::string directory = description["directory"];
     EXPECT_EQ(std::filesystem::remove_all(directory) > 0, signal_number == SIGKILL);
   }
@@ -233,11 +239,15 @@ TEST_F(CommandLineTest, StatusShowsAWorkerThatDoesNotAnswer) {
   EXPECT_EQ(run_api_command(0, {"status", "--json"}).parse_json()["workers"][3]["health"], nullptr);
 }
 
-TEST_F(CommandLineTest, DoctorPassesOnALocalClusterAndFailsWithoutEtcd) {
+TEST_F(CommandLineTest, DoctorPassesOnALocalClusterAndFailsWithoutItsStore) {
   start_cluster({.node_count = 1});
-  const std::vector<std::string> settings{"--etcd-endpoints", cluster->get_etcd_endpoints()[0],
-                                          "--key-directory",  cluster->get_key_directory(),
-                                          "--data-directory", get_path("not/created")};
+  const std::vector<std::string> settings{"--store-url",
+                                          cluster->get_store_url(),
+                                          "--store-require-synchronous-standby=false",
+                                          "--key-directory",
+                                          cluster->get_key_directory(),
+                                          "--data-directory",
+                                          get_path("not/created")};
   const CommandResult healthy = run_line("doctor --json", settings);
   ASSERT_THAT(healthy, exits_with(0));
   std::map<std::string, std::string> severities;
@@ -245,22 +255,23 @@ TEST_F(CommandLineTest, DoctorPassesOnALocalClusterAndFailsWithoutEtcd) {
   for (const Json& finding : report["checks"]) {
     severities[finding["check"]] = finding["severity"];
   }
-  for (const char* check : {"etcd_version", "etcd_timeouts", "etcd_compaction", "keys"}) {
+  for (const char* check : {"store", "store_replication", "store_connections", "keys"}) {
     EXPECT_EQ(severities[check], "ok") << check;
   }
-  EXPECT_EQ(severities["etcd_members"], "warning");
+  EXPECT_EQ(severities["cluster_layout"], "warning");
   EXPECT_TRUE(severities.contains("udp_gso") && severities.contains("fsync_latency"));
   EXPECT_FALSE(std::filesystem::exists(get_path("not")));
 
-  cluster->signal_etcd_member(0, SIGKILL);
-  EXPECT_THAT(run_line("doctor", settings), exits_with(1, "etcd_health"));
+  cluster->signal_store_member(0, SIGKILL);
+  EXPECT_THAT(run_line("doctor", settings), exits_with(1, "the store at 127.0.0.1:"));
 }
 
 TEST_F(CommandLineTest, DoctorChecksTheBindAddresses) {
   start_cluster({.node_count = 1});
-  const std::vector<std::string> settings{"--etcd-endpoints", cluster->get_etcd_endpoints()[0],
-                                          "--key-directory",  cluster->get_key_directory(),
-                                          "--data-directory", get_path()};
+  const std::vector<std::string> settings{
+      "--store-url",     cluster->get_store_url(),     "--store-require-synchronous-standby=false",
+      "--key-directory", cluster->get_key_directory(), "--data-directory",
+      get_path()};
 
   EXPECT_THAT(run_line("doctor --peer-bind=203.0.113.10:7500", settings),
               exits_with(1, "peer.bind is 203.0.113.10:7500, but must be an address of this"));
@@ -269,40 +280,37 @@ TEST_F(CommandLineTest, DoctorChecksTheBindAddresses) {
       exits_with(0, "nodes on other machines cannot reach this one"));
 }
 
-TEST_F(CommandLineTest, DoctorRefusesEndpointsOfSeparateEtcdClusters) {
-  const auto first = LocalEtcd::start({.directory = get_path()});
-  ASSERT_TRUE(create_directory_tree(get_path("second")).is_ok());
-  const auto second = LocalEtcd::start({.directory = get_path("second")});
-  ASSERT_TRUE(first.is_ok() && second.is_ok());
+TEST_F(CommandLineTest, DoctorRefusesAStoreThatIsEmptyUnreplicatedOrOfAnotherCluster) {
+  const auto postgres = *LocalPostgres::start({.directory = get_path()});
   ASSERT_THAT(run_line("keys generate", {get_path("keys")}), exits_with(0));
+  const std::vector<std::string> settings{"--store-url",    postgres->get_url(), "--key-directory",
+                                          get_path("keys"), "--data-directory",  get_path()};
+  const std::string doctor = "doctor --store-require-synchronous-standby=false";
 
-  const CommandResult result = run_line(
-      "doctor", {"--etcd-endpoints",
-                 (*first)->get_endpoints().front() + "," + (*second)->get_endpoints().front(),
-                 "--key-directory", get_path("keys"), "--data-directory", get_path()});
-
-  EXPECT_EQ(result.exit_status, 1);
-  EXPECT_THAT(result.output, HasSubstr("is in another cluster than"));
+  EXPECT_THAT(run_line(doctor, settings), exits_with(1, "tickwire store init"));
+  ASSERT_TRUE(initialize_store({.url = postgres->get_url(), .requires_synchronous_standby = false})
+                  .is_ok());
+  EXPECT_THAT(run_line(doctor, settings), exits_with(0));
+  EXPECT_THAT(run_line("doctor", settings), exits_with(1, "synchronous_standby_names is empty"));
+  EXPECT_THAT(run_line(doctor + " --store-cluster-name=other-name", settings),
+              exits_with(1, "other-name"));
 }
 
-TEST_F(CommandLineTest, DoctorWarnsOfEtcdsDefaultSettings) {
-  PortReservation ports;
-  const int port = *ports.reserve_ports(2);
-  const std::string url = fmt::format("http://127.0.0.1:{}", port);
-  process = *ChildProcess::start({{"etcd", "--data-dir", get_path("etcd"), "--listen-client-urls",
-                                   url, "--advertise-client-urls", url, "--listen-peer-urls",
-                                   fmt::format("http://127.0.0.1:{}", port + 1)},
-                                  get_path("etcd.log")});
+TEST_F(CommandLineTest, DoctorChecksAUidAndRefusesAnUnknownUser) {
   ASSERT_THAT(run_line("keys generate", {get_path("keys")}), exits_with(0));
-  CommandResult result;
-  ASSERT_TRUE(wait_until([&] {
-    result = run_line("doctor", {"--etcd-endpoints", url, "--key-directory", get_path("keys"),
-                                 "--data-directory", get_path()});
-    return result.exit_status == 0;
-  }));
+  const std::vector<std::string> settings{"--key-directory", get_path("keys"), "--data-directory",
+                                          get_path()};
 
-  EXPECT_THAT(result.output, HasSubstr("needs --heartbeat-interval=50 --election-timeout=500"));
-  EXPECT_THAT(result.output, HasSubstr("set --auto-compaction-retention"));
+  EXPECT_THAT(run_line("doctor --standalone --user=no-such-user", settings),
+              exits_with(1, "neither an account nor a uid"));
+  // Only root can check another user's access.
+  EXPECT_THAT(run_line("doctor --standalone --user=54321", settings),
+              geteuid() == 0 ? exits_with(1, "as the user 54321") : exits_with(0));
+}
+
+TEST_F(CommandLineTest, EtcdFlagNamesTheUpgradeStep) {
+  EXPECT_THAT(run_line("node --etcd-endpoints=http://127.0.0.1:1"),
+              exits_with(2, "`tickwire migrate`"));
 }
 
 }  // namespace

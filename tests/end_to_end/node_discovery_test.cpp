@@ -5,14 +5,14 @@ namespace {
 
 using NodeDiscoveryTest = ClusterTest;
 
-TEST_F(NodeDiscoveryTest, NodeOfAnotherBuildIssuesTokensWithoutEtcd) {
+TEST_F(NodeDiscoveryTest, NodeOfAnotherBuildIssuesTokensWithoutTheStore) {
   start_cluster({.node_count = 2});
   create_match(0, "m");
   ASSERT_TRUE(cluster->add_node(kNextTestServer).is_ok());
-  cluster->signal_etcd_member(0, SIGSTOP);
+  cluster->signal_store_member(0, SIGSTOP);
   issue_token(0, "m", "p");
   const Status status = api->call(get_url(2), IssueTokenRequest{"m", "p"}).status;
-  cluster->signal_etcd_member(0, SIGCONT);
+  cluster->signal_store_member(0, SIGCONT);
 
   EXPECT_TRUE(status.is_ok());
 }
@@ -27,7 +27,7 @@ TEST_F(NodeDiscoveryTest, NodeWithAUsedNameReplacesNoRegistration) {
       {{kTestServer, "node", "--name", cluster->get_nodes()[0].name, "--threads=1",
         "--api-bind=127.0.0.1:0", "--client-bind=127.0.0.1:0", "--peer-bind=127.0.0.1:0",
         "--data-directory", get_path("data"), "--key-directory", cluster->get_key_directory(),
-        "--etcd-endpoints", cluster->get_etcd_endpoints()[0]},
+        "--store-url", cluster->get_store_url(), "--store-require-synchronous-standby=false"},
        get_path("log")});
   ASSERT_TRUE(wait_until(
       [&] { return read_file(get_path("log"))->find("node_started") != std::string::npos; }));

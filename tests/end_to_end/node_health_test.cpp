@@ -1,4 +1,6 @@
-// What a cluster does and says when its files vanish, its disks or etcd are full, or a node stalls.
+// What a cluster does and says when its files vanish, its disks or its store refuse writes, or a
+// node stalls.
+#include "local_cluster/local_postgres.h"
 #include "support/cluster_fixture.h"
 #include "support/namespace_fixture.h"
 
@@ -36,15 +38,12 @@ class NodeHealthTest : public ClusterTest {
     create_match(0, "accepted");
   }
 
-  void set_etcd_alarm(const std::string& action) {
-    const Json body{{"action", action}, {"alarm", "NOSPACE"}, {"memberID", "1"}};
-    ASSERT_EQ(http.call({"POST",
-                         cluster->get_etcd_endpoints()[0] + "/v3/maintenance/alarm",
-                         body.dump(),
-                         {},
-                         kTestTimeout})
-                  .status_code,
-              200);
+  void set_store_read_only(bool is_read_only) {
+    for (const std::string& sql :
+         {fmt::format("ALTER SYSTEM SET default_transaction_read_only = {}", is_read_only),
+          std::string("SELECT pg_reload_conf()")}) {
+      ASSERT_EQ(cluster->get_postgres().query_member(0, sql).get_status().get_message(), "");
+    }
   }
 
   // Returns the sequence of a saved event that is newer than the call.
@@ -94,15 +93,19 @@ TEST_F(NodeHealthTest, SecondNodeRefusesAJournalThatItSharesThroughASymlink) {
               exits_with(1, "another node uses the journal directory"));
 }
 
-TEST_F(NodeHealthTest, EtcdAlarmIsNamedUntilItIsDisarmed) {
+TEST_F(NodeHealthTest, StoreThatRefusesWritesIsNamedUntilItRecovers) {
   start_cluster({.node_count = 3});
   create_match(0, "m");
-  set_etcd_alarm("ACTIVATE");
+  set_store_read_only(true);
 
-  expect_cause_everywhere("NOSPACE");
-  EXPECT_TRUE(wait_for_reply(0, "/metrics", 200, "\ntickwire_etcd_alarm 1"));
+  for (std::size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(wait_for_log_text(index, "read-only"));
+    EXPECT_TRUE(wait_for_reply(index, "/readyz", 200, "ready"));
+  }
+  EXPECT_THAT(run_api_command(0, {"match", "create", "refused"}), exits_with(1, "read-only"));
+  EXPECT_NE(create_match(0, "").match_id, "");
   EXPECT_TRUE(TestPlayer(issue_token(0, "m", "p")).wait_for_progress());
-  set_etcd_alarm("DEACTIVATE");
+  set_store_read_only(false);
   expect_recovery();
 }
 
@@ -134,13 +137,12 @@ TEST_F(NodeHealthTest, DiskThatHangsIsNamed) {
   EXPECT_TRUE(wait_for_reply(0, "/readyz", 200, "ready"));
 }
 
-TEST_F(NodeHealthTest, UnreachableEtcdIsNamedInErrorsWhileTheNodeStaysReady) {
+TEST_F(NodeHealthTest, UnreachableStoreIsNamedInErrorsWhileTheNodeStaysReady) {
   start_cluster({.node_count = 1});
-  cluster->signal_etcd_member(0, SIGKILL);
+  cluster->signal_store_member(0, SIGKILL);
 
   EXPECT_TRUE(wait_until([&] {
-    return run_api_command(0, {"match", "create", "m"})
-               .output.find("etcd is unavailable: POST " + cluster->get_etcd_endpoints()[0]) !=
+    return run_api_command(0, {"match", "create", "m"}).output.find("the store at 127.0.0.1:") !=
            std::string::npos;
   }));
   EXPECT_TRUE(wait_for_reply(0, "/readyz", 200, "ready"));

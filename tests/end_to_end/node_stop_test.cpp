@@ -1,4 +1,5 @@
 // The requests and the exit status of a node that is drained or cordoned.
+#include "local_cluster/local_postgres.h"
 #include "support/cluster_fixture.h"
 #include "test_support/fault_commands.h"
 
@@ -11,17 +12,18 @@ class NodeStopTest : public ClusterTest {
     ASSERT_TRUE(wait_until([&] { return !cluster->is_node_running(node_index); }));
     EXPECT_EQ(cluster->get_node_exit_status(node_index), 3);
     EXPECT_THAT(*read_file(cluster->get_nodes()[node_index].log_file),
-                testing::ContainsRegex("archive_error[^\n]* 1 unacknowledged results"));
+                testing::ContainsRegex("archive_error[^\n]* 1 outbox files"));
     EXPECT_THAT(*read_file(cluster->get_nodes()[node_index].log_file),
                 testing::AllOf(testing::HasSubstr(R"("event":"node_failed")"),
                                testing::Not(testing::ContainsRegex("\n[^{]"))));
     cluster.reset();
   }
 
-  void create_result() {
+  // Returns once node 0 has a result that the store lacks.
+  void end_match_without_store() {
     create_match(0, "ended");
+    cluster->signal_store_member(0, SIGKILL);
     call_api<AppliedTick>(0, EndMatchRequest{"ended"});
-    call_api<MatchResult>(0, GetResultRequest{"ended"});
   }
 };
 
@@ -29,30 +31,42 @@ TEST_F(NodeStopTest, CordonedNodeWithIdleWorkersAnswersEveryRequest) {
   start_cluster({.node_count = 3, .threads_per_node = 3});
   create_match(0, "m");
   ASSERT_THAT(run_api_command(0, {"cordon"}), exits_with(0));
-  // The idle workers deregister when they have stopped.
-  ASSERT_TRUE(wait_until(
-      [&] { return call_api<WorkerPage>(1, ListWorkersRequest{}).workers.size() == 7; }));
+  std::this_thread::sleep_for(2s);  // The idle workers stop within this time.
   for (int count = 0; count < 6; ++count) {
     EXPECT_EQ(api->call(get_url(0), IssueTokenRequest{"m", "p"}).status.get_message(), "");
   }
 }
 
+TEST_F(NodeStopTest, DrainedNodeAnswersUntilALoadBalancerCanHaveRemovedIt) {
+  start_cluster(
+      {.node_count = 1, .node_arguments = {"--api-drain-delay-s=5", "--drain-timeout-s=2"}});
+  const TimePoint probe_time = read_monotonic_clock();
+  ASSERT_EQ(http.call({.url = get_url(0) + "/readyz"}).status_code, 200);
+  cluster->signal_node(0, SIGTERM);
+
+  ASSERT_TRUE(
+      wait_until([&] { return !api->call(get_url(0), ListMatchesRequest{}).status.is_ok(); }));
+  EXPECT_GE(read_monotonic_clock() - probe_time, 5s);
+  ASSERT_TRUE(wait_until([&] { return !cluster->is_node_running(0); }));
+  EXPECT_EQ(cluster->get_node_exit_status(0), 0);
+}
+
 TEST_F(NodeStopTest, CordonThatLeavesAResultBehindFails) {
-  start_cluster({.node_count = 2});
-  create_result();
+  start_cluster({.node_count = 2, .node_arguments = {"--drain-timeout-s=2"}});
+  end_match_without_store();
   ASSERT_THAT(run_api_command(0, {"cordon"}), exits_with(0));
   expect_incomplete_stop(0);
 }
 
 TEST_F(NodeStopTest, DrainThatTimesOutReportsItsResults) {
   start_cluster({.node_count = 2, .node_arguments = {"--drain-timeout-s=2"}});
-  create_result();
   create_match(0, "running");
+  end_match_without_store();
   cluster->signal_node(0, SIGTERM);
   expect_incomplete_stop(0);
 }
 
-TEST_F(NodeStopTest, DrainOutlastsItsTimeoutWhileATransferProgresses) {
+TEST_F(NodeStopTest, DrainOutlastsItsTimeoutWhileAnUploadProgresses) {
   start_cluster(
       {.node_count = 3, .enable_fault_injection = true, .node_arguments = {"--drain-timeout-s=5"}});
   MatchSpec spec = make_test_spec("m");
@@ -62,11 +76,15 @@ TEST_F(NodeStopTest, DrainOutlastsItsTimeoutWhileATransferProgresses) {
   for (int storm = 0; storm < 16; ++storm) {
     call_api<AppliedTick>(0, SendCommandRequest{"m", make_event_storm_command(2500)});
   }
+  // Each page of events takes the store 250 ms.
+  for (const char* sql : {"CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN "
+                          "PERFORM pg_sleep(0.25); RETURN NEW; END'",
+                          "CREATE TRIGGER delay_page BEFORE INSERT ON event_pages FOR EACH ROW "
+                          "EXECUTE FUNCTION delay_row()"}) {
+    ASSERT_EQ(cluster->get_postgres().query_member(0, sql).get_status().get_message(), "");
+  }
   call_api<AppliedTick>(0, EndMatchRequest{"m"});
-  call_api<MatchResult>(0, GetResultRequest{"m"});
   const std::size_t holder_index = get_node_index(match.primary);
-  const std::size_t target_index = 3 - holder_index - get_node_index(match.standbys.at(0));
-  cluster->set_node_conditions(target_index, {.peer_delay = 250ms});
 
   const TimePoint start_time = read_monotonic_clock();
   cluster->signal_node(holder_index, SIGTERM);

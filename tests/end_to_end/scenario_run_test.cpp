@@ -1,5 +1,5 @@
-// Real nodes, etcd, sockets and disks. These tests assert safety and no timing, so that they hold
-// under the sanitizers on a loaded machine.
+// Real nodes, PostgreSQL, sockets and disks. These tests assert safety and no timing, so that they
+// hold under the sanitizers on a loaded machine.
 #include <gmock/gmock.h>
 
 #include <csignal>

@@ -1,8 +1,10 @@
-// A node between an https backend and an etcd that requires client certificates.
+// A node between an https backend and a PostgreSQL server whose certificate it verifies.
+#include <regex>
+
 #include "local_cluster/local_certificates.h"
-#include "local_cluster/local_etcd.h"
-#include "runtime/etcd/etcd_protocol.h"
+#include "local_cluster/local_postgres.h"
 #include "runtime/network/udp_socket.h"
+#include "runtime/sql/store_client.h"
 #include "support/cluster_fixture.h"
 #include "support/namespace_fixture.h"
 
@@ -20,13 +22,21 @@ class TlsTest : public DirectoryTest {
     return get_local_tls_files(get_path(), authority, name);
   }
 
+  void set_store_authority(const std::string& name) {
+    write_file("store-ca.pem", *read_file(get_path(name + ".pem")));
+  }
+
   void SetUp() override {
     create_certificate("ca", "");
     create_certificate("other-ca", "");
-    for (const char* name : {"etcd", "client", "api"}) {
+    for (const char* name : {"store", "client", "api"}) {
       create_certificate(name, "ca");
     }
-    etcd = *LocalEtcd::start({.directory = get_path(), .tls = get_tls("ca", "etcd")});
+    set_store_authority("ca");
+    postgres =
+        *LocalPostgres::start({.directory = get_path(), .tls = get_tls("store-ca", "store")});
+    store = {.url = postgres->get_url(), .requires_synchronous_standby = false};
+    ASSERT_TRUE(initialize_store(store).is_ok());
     ASSERT_TRUE(generate_key_directory(get_path("keys")).is_ok());
     const int port = *ports.reserve_ports(1);
     api_url = fmt::format("https://127.0.0.1:{}", port);
@@ -36,9 +46,8 @@ class TlsTest : public DirectoryTest {
             "data_directory = 'data'\nkey_directory = 'keys'\n"
             "client.bind = '127.0.0.1:0'\npeer.bind = '127.0.0.1:0'\n"
             "[api]\nbind = '127.0.0.1:{}'\ncertificate_file = 'api.pem'\nkey_file = 'api.key'\n"
-            "[etcd]\nendpoints = ['{}']\nca_file = 'ca.pem'\n"
-            "certificate_file = 'client.pem'\nkey_file = 'client.key'\n",
-            port, etcd->get_endpoints()[0]));
+            "[store]\nurl = '{}'\nrequire_synchronous_standby = false\n",
+            port, store.url));
   }
 
   void start_node() {
@@ -55,24 +64,21 @@ class TlsTest : public DirectoryTest {
 
   PortReservation ports;
   std::string api_url;
-  std::unique_ptr<LocalEtcd> etcd;
+  std::unique_ptr<LocalPostgres> postgres;
+  StoreOptions store;
   std::unique_ptr<ChildProcess> node;
 };
 
-TEST_F(TlsTest, EtcdAndItsClientVerifyEachOther) {
-  create_certificate("stranger", "other-ca");
-  const auto can_read_status = [&](TlsClientOptions tls) {
-    HttpClient client(std::move(tls), ConnectionPolicy::kLowLatency);
-    return fetch_etcd_status(client, etcd->get_endpoints()[0], kTestTimeout).is_ok();
-  };
+TEST_F(TlsTest, NodeVerifiesTheStoreByDefault) {
+  store.url = std::regex_replace(store.url, std::regex("sslmode=[a-z-]+"), "connect_timeout=10");
+  EXPECT_TRUE(execute_store_request(store, StoreGetState{}).is_ok());
 
-  EXPECT_TRUE(can_read_status(get_tls("ca", "client")));
-  EXPECT_FALSE(can_read_status({get_path("ca.pem")}));
-  EXPECT_FALSE(can_read_status(get_tls("ca", "stranger")));
-  EXPECT_FALSE(can_read_status(get_tls("other-ca", "client")));
+  set_store_authority("other-ca");
+  EXPECT_THAT(execute_store_request(store, StoreGetState{}).get_status(),
+              is_error(StatusCode::kUnavailable, "certificate"));
 }
 
-TEST_F(TlsTest, NodeListsItsRecordInEtcdOverHttpsAndRefusesPlainHttp) {
+TEST_F(TlsTest, NodeListsItsRecordInTheStoreOverHttpsAndRefusesPlainHttp) {
   start_node();
 
   EXPECT_THAT(run_command({kTestServer, "status", "--api-url", api_url, "--key-directory",
@@ -81,7 +87,7 @@ TEST_F(TlsTest, NodeListsItsRecordInEtcdOverHttpsAndRefusesPlainHttp) {
   EXPECT_FALSE(is_ready("other-ca"));
   EXPECT_EQ(HttpClient().call({.url = "http" + api_url.substr(5) + "/readyz"}).status_code, 0);
   EXPECT_THAT(run_command({kTestServer, "doctor", "--config", get_path("node.toml")}),
-              exits_with(0, "the election timeout is 500 ms"));
+              exits_with(0, "the server's identity is verified"));
 }
 
 TEST_F(TlsTest, DoctorRefusesTheKeyOfAnotherCertificate) {
@@ -186,36 +192,34 @@ TEST_F(TlsTest, CaFileReplacesTheCertificatesOfTheSystem) {
 
   status.insert(status.end(), {"--ca-file", get_path("other-ca.pem")});
   EXPECT_THAT(run_with_system_ca(status), exits_with(1, "certificate"));
-  EXPECT_THAT(run_with_system_ca({"doctor", "--config", get_path("node.toml"), "--etcd-ca-file",
-                                  get_path("other-ca.pem")}),
+  set_store_authority("other-ca");
+  EXPECT_THAT(run_with_system_ca({"doctor", "--config", get_path("node.toml")}),
               exits_with(1, "certificate"));
 }
 
 TEST_F(TlsTest, NodeNamesATlsErrorAndUsesACorrectedCaFileWithoutARestart) {
-  const std::string authority = *read_file(get_path("ca.pem"));
-  const std::string ca_file = write_file("etcd-ca.pem", *read_file(get_path("other-ca.pem")));
+  set_store_authority("other-ca");
   node = *ChildProcess::start(
-      {{kTestServer, "node", "--config", get_path("node.toml"), "--etcd-ca-file", ca_file},
-       get_path("node.log")});
+      {{kTestServer, "node", "--config", get_path("node.toml")}, get_path("node.log")});
   HttpClient client({get_path("ca.pem")});
   EXPECT_TRUE(wait_until([&] {
     return client.call({.url = api_url + "/readyz"}).body.find("certificate") != std::string::npos;
   }));
 
-  write_file("etcd-ca.pem", authority);
+  set_store_authority("ca");
   EXPECT_TRUE(wait_until([&] { return is_ready("ca"); }));
 }
 
 using TlsClusterTest = ClusterTest;
 
-// Without the client's key, no handshake can succeed.
+// Without the CA file, no handshake with the store can succeed.
 TEST_F(TlsClusterTest, SimultaneousTakeoversNeedNoHandshake) {
   constexpr int kMatchCount = 30;
-  start_cluster({.node_count = 3, .uses_etcd_tls = true});
+  start_cluster({.node_count = 3, .uses_store_tls = true});
   for (int index = 0; index < kMatchCount; ++index) {
     create_match(0, std::to_string(index));
   }
-  std::filesystem::remove(cluster->get_directory() / "tls/etcd-client.key");
+  std::filesystem::remove(cluster->get_directory() / "tls/store-ca.pem");
   cluster->signal_node(0, SIGKILL);
 
   for (int index = 0; index < kMatchCount; ++index) {
@@ -223,10 +227,6 @@ TEST_F(TlsClusterTest, SimultaneousTakeoversNeedNoHandshake) {
       const auto match = call_api<MatchStatus>(1, GetMatchRequest{std::to_string(index)});
       return match.progress && get_node_index(match.summary.primary) != 0;
     }));
-  }
-  for (const std::size_t index : {1, 2}) {
-    EXPECT_THAT(*read_file(cluster->get_nodes()[index].log_file),
-                testing::Not(testing::HasSubstr("etcd-client.key")));
   }
 }
 

@@ -33,7 +33,7 @@ TEST_F(NodeConfigTest, FlagsOverrideTheFileAndPathsStartAtTheFile) {
   const NodeConfig config = *load_text(
       "name = 'a'\nthreads = 2\nkey_directory = 'keys'\n"
       "[client]\nbind = '0.0.0.0:7000'\nadvertise = '192.0.2.1:17000'\n"
-      "[etcd]\nendpoints = ['http://127.0.0.1:1/', 'http://127.0.0.1:2']\n"
+      "[store]\nurl = 'postgresql://127.0.0.1:1,127.0.0.1:2/d'\n"
       "[journal]\nquota_mib = 1024.0\n",
       {{"threads", "8"}});
 
@@ -42,8 +42,7 @@ TEST_F(NodeConfigTest, FlagsOverrideTheFileAndPathsStartAtTheFile) {
   EXPECT_EQ(config.key_directory, get_path("keys"));
   EXPECT_THAT(config.client.advertised_addresses,
               testing::ElementsAre(*parse_address("192.0.2.1:17000")));
-  EXPECT_THAT(config.etcd.endpoints,
-              testing::ElementsAre("http://127.0.0.1:1", "http://127.0.0.1:2"));
+  EXPECT_EQ(config.store.url, "postgresql://127.0.0.1:1,127.0.0.1:2/d");
   EXPECT_EQ(config.journal.quota_bytes, 1 << 30);
 }
 
@@ -62,8 +61,8 @@ TEST_F(NodeConfigTest, ErrorsNameFileLineAndKey) {
   expect_error("standalone = 1", "node.toml:1: standalone must be true or false");
   expect_error("name = 'a b'", "node.toml:1: name must be 1 to 64 characters");
   expect_error("api.bind = 'localhost:1'", "node.toml:1: api.bind must be IPV4:PORT");
-  expect_error("etcd.endpoints = 'http://a'", "node.toml:1: etcd.endpoints must be an array");
-  expect_error("etcd.endpoints = ['a:1']", "node.toml:1: etcd.endpoints must be a list of URLs");
+  expect_error("client.advertise = [1]", "node.toml:1: client.advertise must be an array");
+  expect_error("store.url = 'a:1'", "node.toml:1: store.url is invalid");
   expect_error("\n\nname = ", "node.toml:3: ");
   expect_error("", "--failure-timeout-ms must be an integer", {{"failure_timeout_ms", "1s"}});
   EXPECT_THAT(load_node_config(get_path("missing.toml"), {}).get_status(),
@@ -75,7 +74,7 @@ TEST_F(NodeConfigTest, RefusesToServeOtherHostsWithoutKeys) {
     expect_error("standalone = true", "key_directory is required to serve a non-loopback address",
                  {{key, "192.0.2.1:7000"}});
   }
-  expect_error("etcd.endpoints = ['http://127.0.0.1:1']", "key_directory is required");
+  expect_error("store.url = 'postgresql://127.0.0.1:1'", "key_directory is required");
 }
 
 TEST_F(NodeConfigTest, PlaintextApiOnAnotherAddressNeedsConsent) {
@@ -87,13 +86,23 @@ TEST_F(NodeConfigTest, PlaintextApiOnAnotherAddressNeedsConsent) {
 
 TEST_F(NodeConfigTest, RefusesSettingsThatContradictEachOther) {
   const std::string text = "standalone = true\nkey_directory = 'k'";
-  expect_error("", "exactly one of etcd.endpoints and standalone is required; pass --config");
-  expect_error(text, "exactly one of", {{"etcd.endpoints", "http://127.0.0.1:1"}});
+  expect_error("", "store.url is required; pass --config");
+  expect_error(text, "exclude each other", {{"witness_only", "true"}});
   expect_error(text, "client.advertise must be an address that", {{"client.bind", "[::]:7000"}});
-  expect_error(text, "need 2 ports", {{"peer.bind", "127.0.0.1:65535"}, {"threads", "2"}});
+  expect_error(text, "need 3 ports", {{"peer.bind", "127.0.0.1:65534"}, {"threads", "2"}});
   expect_error(text, "require each other", {{"api.key_file", "key.pem"}});
-  expect_error("etcd.endpoints = ['http://127.0.0.1:1']\netcd.ca_file = 'node.toml'",
-               "TLS files require https://");
+}
+
+TEST_F(NodeConfigTest, EtcdSettingNamesTheUpgradeStep) {
+  expect_error("[etcd]\nendpoints = ['http://127.0.0.1:1']", "`tickwire migrate`");
+}
+
+TEST_F(NodeConfigTest, ErrorDoesNotQuoteThePasswordOfAStoreUrl) {
+  for (const char* url : {"mysql://user:hunter2@host", "postgresql://user:hunter2%zz@host"}) {
+    EXPECT_THAT(load_text("", {{"store.url", url}}).get_status().get_message(),
+                testing::AllOf(testing::HasSubstr("--store-url"),
+                               testing::Not(testing::HasSubstr("hunter2"))));
+  }
 }
 
 TEST_F(NodeConfigTest, ClientsGetOneAddressPerFamily) {
@@ -110,9 +119,11 @@ TEST_F(NodeConfigTest, ClientsGetOneAddressPerFamily) {
   expect_error(text, "IPV4:PORT or", {{"peer.advertise", "192.0.2.1:1,[2001:db8::1]:1"}});
 }
 
-TEST_F(NodeConfigTest, ExampleFileIsValidExceptForItsMissingCertificates) {
-  EXPECT_THAT(load_node_config(TICKWIRE_SOURCE_DIRECTORY "/deploy/node.toml", {}).get_status(),
-              is_error(StatusCode::kInvalidArgument, "etcd: cannot read"));
+TEST_F(NodeConfigTest, ExampleFileIsValid) {
+  EXPECT_EQ(load_node_config(TICKWIRE_SOURCE_DIRECTORY "/deploy/node.toml", {})
+                .get_status()
+                .get_message(),
+            "");
 }
 
 TEST_F(NodeConfigTest, ManualListsEverySettingWithItsDefault) {

@@ -99,6 +99,7 @@ class ClusterTest : public DirectoryTest {
  protected:
   void start_cluster(LocalClusterOptions options) {
     options.executable = kTestServer;
+    options.store_member_count = std::max<std::size_t>(options.store_member_count, 1);
     // These tests are not about detection, and must pass on a loaded machine.
     options.node_arguments.emplace_back("--failure-timeout-ms=1000");
     cluster = *LocalCluster::start(options);

@@ -8,11 +8,11 @@
 #include <unistd.h>
 
 #include <array>
-#include <charconv>
 #include <climits>
 #include <future>
 
 #include "common/error.h"
+#include "common/text.h"
 #include "runtime/disk/key_directory.h"
 #include "runtime/system/system.h"
 #include "runtime/system/text_encoding.h"
@@ -28,16 +28,14 @@ struct Account {
 
 // A uid needs no entry in the user database, as in a container. Its gid is then the same number.
 std::optional<Account> find_account(const std::string& user) {
-  uid_t uid = 0;
-  const char* const end = user.data() + user.size();
-  const bool is_uid = std::from_chars(user.data(), end, uid) == std::from_chars_result{end, {}};
+  const std::optional<uid_t> uid = parse_integer<uid_t>(user);
   passwd entry{};
   passwd* found = nullptr;
   std::array<char, 16384> buffer{};
-  is_uid ? getpwuid_r(uid, &entry, buffer.data(), buffer.size(), &found)
-         : getpwnam_r(user.c_str(), &entry, buffer.data(), buffer.size(), &found);
+  uid ? getpwuid_r(*uid, &entry, buffer.data(), buffer.size(), &found)
+      : getpwnam_r(user.c_str(), &entry, buffer.data(), buffer.size(), &found);
   if (found == nullptr) {
-    return is_uid ? std::optional(Account{uid, uid}) : std::nullopt;
+    return uid ? std::optional(Account{*uid, *uid}) : std::nullopt;
   }
   Account account{entry.pw_uid, entry.pw_gid, std::vector<gid_t>(NGROUPS_MAX)};
   int group_count = NGROUPS_MAX;

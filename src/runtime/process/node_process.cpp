@@ -340,7 +340,9 @@ Status NodeProcess::supervise() {
         break;
       }
     }
-    if (mode_ == NodeMode::kDraining) {
+    // A cordoned node whose matches are over has the same time for its uploads.
+    if (mode_ == NodeMode::kDraining ||
+        std::ranges::all_of(threads_.get_workers(), &WorkerThread::is_drained)) {
       drain_deadline = std::min(drain_deadline, now + config_.drain_timeout);
     }
     const ControlPlaneStats stats = get_control_state().stats;

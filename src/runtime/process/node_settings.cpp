@@ -1,8 +1,8 @@
 // The table of node settings. docs/deployment.md lists the same.
 #include <algorithm>
-#include <charconv>
 
 #include "common/error.h"
+#include "common/text.h"
 #include "match/match_spec.h"
 #include "runtime/process/node_config.h"
 #include "runtime/system/text_encoding.h"
@@ -30,14 +30,12 @@ Parser(SettingType, Function) -> Parser<Function>;
 template <class Unit>
 auto make_integer_parser(std::uint64_t min, std::uint64_t max, Unit unit) {
   return Parser{SettingType::kInteger, [=](const std::string& text) -> Result<Unit> {
-                  std::uint64_t value = 0;
-                  const char* const end = text.data() + text.size();
-                  const auto parsed = std::from_chars(text.data(), end, value);
-                  if (parsed.ec != std::errc() || parsed.ptr != end || value < min || value > max) {
+                  const auto value = parse_integer<std::uint64_t>(text);
+                  if (!value || *value < min || *value > max) {
                     return make_value_error(fmt::format("an integer from {} to {}", min, max),
                                             text);
                   }
-                  return Unit(unit * value);
+                  return Unit(unit * *value);
                 }};
 }
 
