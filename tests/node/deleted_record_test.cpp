@@ -1,4 +1,4 @@
-// A store that is emptied during a creation, a takeover or a handover.
+// A store that loses rows during a creation, a takeover or a handover.
 #include "node/voting_fixture.h"
 
 namespace tickwire::test {
@@ -14,21 +14,33 @@ class DeletionTest : public VotingTest {
   }
 };
 
-TEST_F(DeletionTest, LateRegistrationDoesNotRevertTheRecord) {
+// The parameter is true if the store is emptied, and false if only the row of "m" is deleted.
+class DeletedRecordTest : public DeletionTest, public testing::WithParamInterface<bool> {
+ protected:
+  void delete_rows() {
+    if (GetParam()) {
+      get_store_data().clear();
+    } else {
+      get_store_data().delete_match("m");
+    }
+  }
+};
+
+TEST_P(DeletedRecordTest, LateRegistrationDoesNotRevertTheRecord) {
   start_match(/*node_count=*/6);
   const StoreRegisterMatch registration{"m", 1, read_record()};
   get_node(match.primary).kill();
   cluster->run_for(1s);
-  get_store_data().clear();
+  delete_rows();
   ASSERT_TRUE(get_store_data().execute(registration).is_ok());
   expect_running_match();
   EXPECT_GT(read_record().term, match.term);
 }
 
-TEST_F(DeletionTest, RepeatedCreateRequestReturnsTheSameMatch) {
+TEST_P(DeletedRecordTest, RepeatedCreateRequestReturnsTheSameMatch) {
   start_cluster({.cluster = {.node_count = 6}});
   match = create_match("m");
-  get_store_data().clear();
+  delete_rows();
   ControlResponse response{Status(StatusCode::kUnavailable, "not sent yet")};
   for (int count = 0; count < 3 && !response.status.is_ok(); ++count) {
     response =
@@ -39,7 +51,7 @@ TEST_F(DeletionTest, RepeatedCreateRequestReturnsTheSameMatch) {
   expect_running_match();
 }
 
-TEST_F(DeletionTest, MatchSurvivesADeletionAtAnyMomentOfAHandover) {
+TEST_P(DeletedRecordTest, MatchSurvivesADeletionAtAnyMomentOfAHandover) {
   for (Duration delay = 0ms; delay <= 10ms; delay += 1ms) {
     SCOPED_TRACE(to_milliseconds(delay));
     events.clear();
@@ -50,7 +62,7 @@ TEST_F(DeletionTest, MatchSurvivesADeletionAtAnyMomentOfAHandover) {
     ASSERT_TRUE(
         cluster->run_until([&] { return count_events(NodeEventKind::kHandoverStarted) > 0; }, 2s));
     cluster->run_for(delay);
-    get_store_data().clear();
+    delete_rows();
     EXPECT_TRUE(cluster->run_until([&] { return count_events(NodeEventKind::kPrimaryChanged) > 0; },
                                    100ms));
     expect_running_match();
@@ -58,7 +70,7 @@ TEST_F(DeletionTest, MatchSurvivesADeletionAtAnyMomentOfAHandover) {
   }
 }
 
-TEST_F(DeletionTest, MatchSurvivesADeletionAtAnyMomentOfATakeover) {
+TEST_P(DeletedRecordTest, MatchSurvivesADeletionAtAnyMomentOfATakeover) {
   for (const int standby_count : {1, 2}) {
     for (Duration delay = 0ms; delay <= 12ms; delay += 1ms) {
       SCOPED_TRACE(fmt::format("{} standbys, {} ms", standby_count, to_milliseconds(delay)));
@@ -73,7 +85,7 @@ TEST_F(DeletionTest, MatchSurvivesADeletionAtAnyMomentOfATakeover) {
       ASSERT_TRUE(cluster->run_until(
           [&] { return count_events(NodeEventKind::kTakeoverStarted) > 0; }, 1s));
       cluster->run_for(delay);
-      get_store_data().clear();
+      delete_rows();
       cluster->run_for(200ms);
       primary.set_conditions({});
       expect_running_match();
@@ -82,13 +94,16 @@ TEST_F(DeletionTest, MatchSurvivesADeletionAtAnyMomentOfATakeover) {
   }
 }
 
+INSTANTIATE_TEST_SUITE_P(Rows, DeletedRecordTest, testing::Bool(),
+                         [](const auto& test) { return test.param ? "All" : "Record"; });
+
 TEST_F(DeletionTest, CreatorWhoseRecordIsDeletedBeforeItsAnswerLeads) {
   start_cluster({.cluster = {.node_count = 6}});
   // An attempt without an answer commits first.
   cluster->get_store().set_observer([this, is_first = true](const StoreRequest& request) mutable {
     if (std::holds_alternative<StoreRegisterMatch>(request) && std::exchange(is_first, false)) {
       EXPECT_TRUE(get_store_data().execute(request).is_ok());
-      get_store_data().clear();
+      get_store_data().delete_match("m");
     }
   });
   match = create_match("m");
@@ -103,7 +118,7 @@ TEST_F(DeletionTest, MatchWithoutARowIsNotDeniedInRecoveryMode) {
   for (SimulatedNode* holder : holders) {
     holder->kill();
   }
-  get_store_data().clear();
+  get_store_data().delete_match("m");
   ASSERT_TRUE(get_store_data().execute(StoreSetRecoveryMode{true}).is_ok());
   const int node_index = find_uninvolved_node(match);
   for (const ControlRequest& request : {ControlRequest(GetResultRequest{"m"}),
@@ -121,7 +136,7 @@ TEST_F(DeletionTest, MatchThatLosesItsNodesBeforeItsFirstTickIsAborted) {
                           [](const ControlResponse&) {});
   ASSERT_TRUE(cluster->run_until([&] { return has_record(); }, 1s));
   stop_cluster();
-  get_store_data().clear();
+  get_store_data().delete_match("m");
   restart_cluster_after_power_loss();
   cluster->run_for(10s);
   EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}).phase, MatchPhase::kAborted);

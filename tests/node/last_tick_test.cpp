@@ -73,18 +73,18 @@ TEST_F(LastTickTest, RestartedPrimaryRestoresTheEndOfItsUnsavedLastFrame) {
   ASSERT_TRUE(wait_for_phase(MatchPhase::kEnded));
   cluster->run_for(1s);
   get_node(match.standbys.at(0)).kill();
-  get_store_data().clear();
+  get_store_data().delete_match("m");
   ASSERT_TRUE(cluster->run_until([&] { return has_record(); }, 60s));
   EXPECT_EQ(read_phase(), MatchPhase::kEnded);
 }
 
 TEST_F(LastTickTest, LastStandbyReportsTheEnd) {
-  for (const bool is_store_emptied : {false, true}) {
+  for (const bool is_row_deleted : {false, true}) {
     start_match(/*node_count=*/3);
     const Client& client = join_match({"m", "alice"}).get_client();
     kill_two_replicas_with_saved_end({.blocks_store = true});
-    if (is_store_emptied) {
-      get_store_data().clear();
+    if (is_row_deleted) {
+      get_store_data().delete_match("m");
     }
     cluster->run_for(15s);
     EXPECT_EQ(read_phase(), MatchPhase::kEnded);

@@ -10,7 +10,7 @@ class LostRecordTest : public VotingTest {
  protected:
   LostRecordTest() { play_match(); }
 
-  void delete_record() { get_store_data().clear(); }
+  void delete_record() { get_store_data().delete_match("m"); }
   SimulatedNode& get_primary() { return get_node(match.primary); }
   void expect_match_to_end(int node_index) {
     call<AppliedTick>(EndMatchRequest{"m"}, node_index);
@@ -146,7 +146,7 @@ TEST_F(LostRecordTest, MatchSurvivesAStoreThatIsEmptiedOrRestoredUnderRunningNod
     get_node(match.standbys.at(0)).start_drain();
     cluster->run_for(2s);
     if (is_emptied) {
-      delete_record();
+      get_store_data().clear();
     } else {
       get_store_data().restore_backup(backup);
     }

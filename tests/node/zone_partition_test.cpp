@@ -39,11 +39,7 @@ class ZonePartitionTest : public ClusterTest {
   }
 
   MatchConfig read_record(int match_index) {
-    return cluster->get_store()
-        .get_data()
-        .execute(StoreGetMatch{make_match_id(match_index)})
-        ->match.value()
-        .record;
+    return cluster->get_record(make_match_id(match_index)).config;
   }
 
   // Requires that each match still has its player.

@@ -187,6 +187,27 @@ TEST_F(PeerLinkTest, ARestartedWorkerReportsThatItsPredecessorIsGone) {
   EXPECT_THAT(restarted.messages, IsEmpty());
 }
 
+TEST_F(PeerLinkTest, OnlyASuccessorOnTheSameNodeAndMachineProvesAWorkerGone) {
+  const WorkerEndpoint worker{
+      receiver.peer.id, receiver.peer.address, {}, "node", "machine", {}, {}};
+  WorkerId successor_id = 10;
+  const auto is_proven_by = [&](std::string_view node, std::string_view machine,
+                                const Address& address) {
+    PeerLink successor({++successor_id, address}, keyring, node, machine);
+    auto datagrams = sender.send(receiver.peer, message);
+    successor.handle_datagram(datagrams.at(0).bytes, {}, third);
+    test::RecordingSink sink;
+    successor.flush(sink);
+    sender.receive(sink.take_datagrams());
+    return sender.link.is_proven_gone(worker);
+  };
+  EXPECT_FALSE(is_proven_by("other", "machine", worker.peer_address));
+  EXPECT_FALSE(is_proven_by("node", "other", worker.peer_address));
+  EXPECT_FALSE(is_proven_by("node", "machine", third.peer.address));
+  EXPECT_EQ(sender.gone_peers.size(), 2);
+  EXPECT_TRUE(is_proven_by("node", "machine", worker.peer_address));
+}
+
 TEST_F(PeerLinkTest, ARedirectedDatagramDoesNotMakeALiveWorkerGone) {
   third.receive(sender.send(receiver.peer, message));
   const auto replies = third.flush();

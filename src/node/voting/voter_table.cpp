@@ -19,12 +19,6 @@ constexpr Duration kEmptyEntryLifetime = 24h;
 constexpr Duration kMaxReferralAge = 1s;
 constexpr std::size_t kMaxWaitingReportCount = 16;  // Per voter, while the disk is stalled.
 
-struct StoredEntry {
-  std::string match_id;
-  ByteSpan record;  // From encode_match_record.
-  TICKWIRE_FIELDS(match_id, record)
-};
-
 WorkerEndpoint to_endpoint(const Peer& peer) {
   WorkerEndpoint endpoint;
   endpoint.id = peer.id;
@@ -57,19 +51,14 @@ VoterTable::VoterTable(WorkerContext& context) : context_(context) {
 }
 
 // The earlier run may not have synced what this one has read. So each entry is written again, and
-// its record is published once that write is durable.
+// an `ended` record is published only once that write is durable.
 void VoterTable::recover_entries() {
   for (const auto& [id, bytes] : std::exchange(context_.options.recovered_voter_entries, {})) {
-    StoredEntry stored;
-    if (!deserialize(bytes, stored)) {
-      continue;
-    }
-    if (const Result<MatchRecord> record = decode_match_record(stored.record); record.is_ok()) {
-      const PublishedRecord recovered{stored.match_id, record->revision, record->config};
-      Entry& entry = add_entry(stored.match_id, record->config.incarnation, id);
-      write_entry(id, recovered);
+    if (const Result<PublishedRecord> record = decode_voter_entry(bytes); record.is_ok()) {
+      Entry& entry = add_entry(record->match_id, record->config.incarnation, id);
+      write_entry(id, *record);
       if (record->config.phase != MatchPhase::kEnded) {
-        publish_entry(id, entry, &recovered);
+        publish_entry(id, entry, &*record);
       }
     }
   }
@@ -138,8 +127,7 @@ void VoterTable::store_record(const Voter& voter) {
 }
 
 void VoterTable::write_entry(VoterId id, PublishedRecord record) {
-  const Bytes entry = serialize(
-      StoredEntry{record.match_id, encode_match_record({record.config, record.revision})});
+  const Bytes entry = encode_voter_entry(record);
   const std::uint64_t number = context_.append_journal_record(
       serialize(JournalRecord{id, VoterEntryRecord{entry}}), /*is_urgent=*/true);
   ++entries_.at(id).undurable_write_count;
