@@ -28,7 +28,7 @@ bool is_simulation(const MatchTask& task) {
   return task.kind == MatchTask::Kind::kTick || task.kind == MatchTask::Kind::kSimulate;
 }
 
-bool is_leaving(HostingPolicy policy) { return policy >= HostingPolicy::kStalledMatchesOnly; }
+bool is_draining(HostingPolicy policy) { return policy >= HostingPolicy::kStalledMatchesOnly; }
 
 // Answers a request that has waited for a creation with another spec hash, whose `outcome` is not
 // its own. The router then reads the record, and compares the settings if the match exists.
@@ -45,13 +45,12 @@ void request_retry(const Callback<HostReplicaResponse>& respond,
 
 }  // namespace
 
-MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, ArchiveManager& archives,
-                       MachineTraffic& machine_traffic)
+MatchTable::MatchTable(WorkerContext& context, DirectoryClient& directory, VoterTable& voters, OutboxWriter& outbox)
     : context_(context),
       directory_(directory),
-      archives_(archives),
-      machine_traffic_(machine_traffic),
       gateway_(context.game, context.options.keyring, context.io),
+      replica_services_{context, gateway_, voters, outbox, replica_placer_, witness_placer_,
+                        [this] { return capacity_.get_takeover_rank(); }},
       capacity_(context, matches_, directory, gateway_) {
   gateway_.set_join_filter([this](bool is_spectator) {
     return capacity_.admit_join(is_spectator) ? DisconnectReason::kNone
@@ -69,29 +68,23 @@ MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, Archi
 
 void MatchTable::set_hosting_policy(HostingPolicy policy) {
   if (std::exchange(policy_, policy) != policy) {
-    capacity_.get_balancer().set_accepting(policy == HostingPolicy::kAll);
+    capacity_.set_accepting(policy == HostingPolicy::kAll);
     for (const auto& match : matches_) {
-      match->set_leaving(is_leaving(policy));
+      match->set_leaving(is_draining(policy));
     }
   }
 }
 
 bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
-  const HostedMatch* const existing = find_match(replica.spec.match_id);
+  const HostedMatch* const existing = find_match(replica.spec.match_id, replica.is_new_match ? 0 : replica.spec.identity.incarnation);
   // The takeover from a yielding primary may have no other worker for its spare.
   const bool is_yielding = existing != nullptr && existing->get_replica().is_yielding();
   const bool is_allowed =
       policy_ == HostingPolicy::kAll ||
       (!replica.is_new_match && (policy_ != HostingPolicy::kNone || is_yielding));
   // The creation of a match that is already running has lost a race, and may not know it yet.
-  const bool is_free =
-      existing == nullptr ||
-      (!replica.is_new_match &&
-       (existing->get_replica().get_role() == ReplicaRole::kCreating || is_yielding));
-  // Its standbys can keep a primary on a new node from taking the id of a match whose claim is
-  // lost.
-  const bool is_suspended = replica.is_new_match && context_.store.are_creations_suspended();
-  return is_allowed && !is_suspended && replica.spec.build == context_.game.build && is_free;
+  const bool is_free = existing == nullptr || (!replica.is_new_match && is_yielding);
+  return is_allowed && !context_.options.is_witness_only && replica.spec.build == context_.game.build && is_free;
 }
 
 // A standby costs little until it is promoted. Ranked by load alone, standbys would gather on the
@@ -114,9 +107,9 @@ double MatchTable::get_placement_score(const ReplicaDescription& replica) const 
                           kMaxStandbyCount;
   const bool is_last_resort =
       policy_ != HostingPolicy::kAll || now < context_.load_failure_end_time;
-  return compute_placement_score(replica, machine_traffic_, correlated_traffic, load) +
+  return compute_placement_score(replica, directory_, correlated_traffic, load) +
          (context_.peer_delay.was_slow_recently(now) ? kSlowMachineScore : 0) +
-         (is_last_resort ? kLastResortScore : 0) + (is_leaving(policy_) ? kLeavingScore : 0);
+         (is_last_resort ? kLastResortScore : 0) + (is_draining(policy_) ? kLeavingScore : 0);
 }
 
 LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
@@ -126,7 +119,7 @@ LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
     return {.is_eligible = true, .has_capacity = true, .score = kCreatorScore};
   }
   return {.is_eligible = is_eligible(replica),
-          .has_capacity = !is_leaving(policy_) && capacity_.has_capacity(replica),
+          .has_capacity = !is_draining(policy_) && capacity_.has_capacity(replica),
           .score = get_placement_score(replica)};
 }
 
@@ -186,16 +179,14 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
     capacity_.get_prober().restart_schedule();
   }
   HostedMatch& match = *matches_.emplace_back(
-      std::make_unique<HostedMatch>(context_, gateway_, directory_, archives_, replica.spec,
-                                    [this] { return capacity_.get_takeover_rank(); }));
+      std::make_unique<HostedMatch>(replica_services_, replica));
   match.set_snapshot_rate_limit(capacity_.get_plan().snapshot_rate_limit);
-  match.set_seeder_machine(replica.primary_machine);
-  match.set_leaving(is_leaving(policy_));
+  match.set_leaving(is_draining(policy_));
   has_all_clients_ = false;
   next_load_update_time_ =
       std::min(next_load_update_time_, context_.get_now() + CostModel::kUpdateInterval);
   if (replica.is_primary) {
-    match.create_match(replica.spec_hash,
+    match.create_match(
                        [this, &match] { return choose_match_start_time(match); });
     capacity_.update_demand();
     // The record does not exist before the load, so a repeated request has to wait for it too.
@@ -250,7 +241,7 @@ void MatchTable::update_traffic() {
       traffic.as_standby += estimate_traffic(spec, spec.player_capacity);
     }
   }
-  machine_traffic_.set_own_traffic(traffic);
+  directory_.set_own_traffic(traffic);
 }
 
 Status MatchTable::admit_replica(const ReplicaDescription& replica) {
@@ -398,9 +389,9 @@ bool MatchTable::is_empty_past_referral_period() const {
   return matches_.empty() && context_.get_now() >= referral_end_time_;
 }
 
-HostedMatch* MatchTable::find_match(std::string_view match_id) const {
+HostedMatch* MatchTable::find_match(std::string_view match_id, Incarnation incarnation) const {
   const auto match = std::ranges::find_if(matches_, [&](const auto& hosted) {
-    return hosted->is_active() && hosted->get_spec().match_id == match_id &&
+    return hosted->is_active() && hosted->is_replica_of(match_id, incarnation) &&
            (hosted->is_primary() ||
             hosted->get_replica().get_config().has_member(hosted->get_id()));
   });
@@ -431,6 +422,8 @@ WorkerStats MatchTable::get_stats() const {
       stats.session_count += match->count_replicated_sessions();
       stats.unprotected_match_count +=
           match->get_spec().standby_count > 0 && !replica.has_promotable_standby() ? 1 : 0;
+      stats.missing_voter_match_count +=
+          replica.count_live_voters() < replica.get_desired_voter_count() ? 1 : 0;
     } else if (replica.get_role() == ReplicaRole::kStandby) {
       ++stats.standby_count;
     }

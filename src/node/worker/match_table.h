@@ -1,7 +1,6 @@
 // The replicas on one worker: hosts them, and runs their tasks in order.
 #pragma once
 
-#include "node/control/machine_traffic.h"
 #include "node/worker/capacity_controller.h"
 
 namespace tickwire {
@@ -16,8 +15,7 @@ enum class HostingPolicy : std::uint8_t {
 class MatchTable {
  public:
   // Serves the placement calls of other workers.
-  MatchTable(WorkerContext& context, WorkerDirectory& directory, ArchiveManager& archives,
-             MachineTraffic& machine_traffic);
+  MatchTable(WorkerContext& context, DirectoryClient& directory, VoterTable& voters, OutboxWriter& outbox);
 
   void set_hosting_policy(HostingPolicy policy);
 
@@ -38,8 +36,8 @@ class MatchTable {
     return tickwire::find_replica(matches_, id);
   }
   // Returns the active replica of the match that is its primary or a listed standby, or null.
-  [[nodiscard]] HostedMatch* find_match(std::string_view match_id) const;
-  [[nodiscard]] const MachineTraffic& get_machine_traffic() const { return machine_traffic_; }
+  // An `incarnation` of 0 matches any.
+  [[nodiscard]] HostedMatch* find_match(std::string_view match_id, Incarnation incarnation = 0) const;
   ClientGateway& get_gateway() { return gateway_; }
   CostModel& get_cost_model() { return capacity_.get_cost_model(); }
   [[nodiscard]] WorkerStats get_stats() const;
@@ -64,10 +62,11 @@ class MatchTable {
   void update_traffic();
 
   WorkerContext& context_;
-  WorkerDirectory& directory_;
-  ArchiveManager& archives_;
-  MachineTraffic& machine_traffic_;
+  DirectoryClient& directory_;
   ClientGateway gateway_;
+  ReplicaPlacer replica_placer_{context_};
+  WitnessPlacer witness_placer_{context_};
+  ReplicaServices replica_services_;
   HostedMatches matches_;
   CapacityController capacity_;
   HostingPolicy policy_ = HostingPolicy::kAll;

@@ -2,22 +2,24 @@
 
 #include <set>
 
-#include "common/overloaded.h"
-#include "node/archive/archive_calls.h"
-#include "node/control/crash_report.h"
-#include "node/control/event_page.h"
-#include "node/worker/phase_verifier.h"
+#include "node/services/event_page.h"
 #include "transport/connect_token.h"
 
 namespace tickwire {
 namespace {
 
-// After a longer stall, a replica may have been cut off while the match has moved or ended.
+using Outcome = ServeResponse::Outcome;
+
+// After a longer stall, a token's client would probably time out before the match resumes.
 constexpr Duration kMaxStallWithTokens = 3s;
 
 MatchStatus get_match_status(const HostedMatch& match, const MatchRunner& runner, TimePoint now) {
   const Replica& replica = match.get_replica();
   const SeatTable& seats = runner.get_match().get_seat_table();
+  std::vector<std::string> ready_standby_nodes;
+  for (const ReplicaEndpoint& standby : replica.list_promotable_standbys()) {
+    ready_standby_nodes.push_back(standby.worker.node);
+  }
   return {summarize_match(match.get_spec().match_id, replica.get_config()),
           MatchProgress{.replicated_tick = replica.get_replicated_tick(),
                         .saved_tick = replica.get_saved_tick(),
@@ -26,7 +28,7 @@ MatchStatus get_match_status(const HostedMatch& match, const MatchRunner& runner
                         .snapshot_rate_limit =
                             std::min(match.get_snapshot_rate_limit(), match.get_spec().tick_rate),
                         .start_time = replica.get_start_time(),
-                        .report_time = now}};
+                        .report_time = now, .ready_standby_nodes = std::move(ready_standby_nodes)}};
 }
 
 struct TokenAddresses {
@@ -39,29 +41,40 @@ struct TokenAddresses {
   std::vector<std::optional<Address>> alternate_addresses;
 };
 
-// Returns the members' addresses, and those of other machines from kFirstFallbackAddressIndex on.
-TokenAddresses list_token_addresses(const MatchConfig& config, const WorkerDirectory& directory) {
-  constexpr std::size_t kFallbackAddressCount = 3;
+// Returns the members' addresses. Those from kFirstFallbackAddressIndex on are of the witnesses,
+// which know where the match has moved, and then of other machines.
+TokenAddresses list_token_addresses(const MatchConfig& config, const NodeList::Nodes& nodes) {
+  constexpr std::size_t kMaxAddressCount = kFirstFallbackAddressIndex + 3;
   TokenAddresses list;
   std::set<std::string> machines;
   for (const ReplicaEndpoint& member : get_members(config)) {
     list.add_worker(member.worker);
     machines.insert(member.worker.machine);
   }
-  for (const WorkerEndpoint& worker : directory.list_cached_workers(config.build)) {
-    if (list.addresses.size() < kFirstFallbackAddressIndex + kFallbackAddressCount &&
-        machines.insert(worker.machine).second) {
+  const auto add_fallback = [&](const WorkerEndpoint& worker) {
+    if (list.addresses.size() < kMaxAddressCount && machines.insert(worker.machine).second) {
       while (list.addresses.size() < kFirstFallbackAddressIndex) {
         list.add_worker(config.primary.worker);
       }
       list.add_worker(worker);
     }
+  };
+  for (const VoterEndpoint& witness : config.witnesses) {
+    add_fallback(witness.worker);
+  }
+  for (std::size_t offset = 0; offset < nodes.size() && list.addresses.size() < kMaxAddressCount;
+       ++offset) {
+    const NodeRecord& node = *nodes[(config.incarnation % nodes.size() + offset) % nodes.size()];
+    if (node.is_active() && node.can_host_build(config.build)) {
+      add_fallback(node.workers[config.incarnation % node.workers.size()].endpoint);
+    }
   }
   return list;
 }
 
-ControlResponse issue_token(const IssueTokenRequest& request, const MatchConfig& config,
-                            const WorkerDirectory& directory, WorkerContext& context) {
+ControlResponse issue_token(const IssueTokenRequest& request, const Replica& replica,
+                            WorkerContext& context) {
+  const MatchConfig& config = replica.get_config();
   const WallTime now = context.io.get_wall_time();
   const TokenClaims claims{.match_id = request.match_id,
                            .player_id = request.player_id,
@@ -70,8 +83,8 @@ ControlResponse issue_token(const IssueTokenRequest& request, const MatchConfig&
                            .build = config.build,
                            .schema_hash = context.schema_hash,
                            .issue_time = now,
-                           .expiry_time = now + request.lifetime};
-  const TokenAddresses list = list_token_addresses(config, directory);
+                           .expiry_time = now + request.lifetime, .incarnation = config.incarnation, .issue_term = config.term, .issue_tick = replica.get_last_tick()};
+  const TokenAddresses list = list_token_addresses(config, context.nodes->get_nodes());
   Result<std::string> token =
       issue_connect_token(*context.options.keyring, claims, list.addresses,
                           context.io.get_entropy(), list.alternate_addresses);
@@ -82,7 +95,7 @@ ControlResponse issue_token(const IssueTokenRequest& request, const MatchConfig&
 }
 
 void read_events(const ReadEventsRequest& request, MatchRunner& runner, Tick saved_tick,
-                 const Callback<ServeRequest::Response>& respond) {
+                 const Callback<ServeResponse>& respond) {
   const EventSequence saved_end =
       runner.get_match().get_event_log().count_saved_events(saved_tick) + 1;
   const EventSequence first = std::min(request.first_sequence, saved_end);
@@ -90,7 +103,7 @@ void read_events(const ReadEventsRequest& request, MatchRunner& runner, Tick sav
                                   EventPageBuilder::kMaxPageBytes,
                                   [respond, limit = request.limit](const Result<EventLog>& events) {
                                     if (!events.is_ok()) {
-                                      respond(ControlResponse{events.get_status()});
+                                      respond({Outcome::kAnswered, {events.get_status()}});
                                       return;
                                     }
                                     EventPageBuilder builder(limit);
@@ -99,160 +112,137 @@ void read_events(const ReadEventsRequest& request, MatchRunner& runner, Tick sav
                                            builder.add_event(events->get_event(sequence))) {
                                       ++sequence;
                                     }
-                                    respond(ControlResponse{.body = builder.take_page()});
+                                    respond({Outcome::kAnswered, {.body = builder.take_page()}});
                                   });
 }
 
 // Answers a request that changes nothing in a running match.
 void answer_query(const ControlRequest& request, const HostedMatch& match, MatchRunner& runner,
-                  TimePoint now, const Callback<ServeRequest::Response>& respond) {
+                  TimePoint now, const Callback<ServeResponse>& respond) {
   if (std::holds_alternative<GetMatchRequest>(request)) {
-    respond(ControlResponse{.body = get_match_status(match, runner, now)});
+    respond({Outcome::kAnswered, {.body = get_match_status(match, runner, now)}});
   } else if (const auto* const events = std::get_if<ReadEventsRequest>(&request)) {
     read_events(*events, runner, match.get_replica().get_saved_tick(), respond);
   } else {
-    respond(ControlResponse{make_error(StatusCode::kFailedPrecondition,
-                                       R"(match "{}" is still running)", get_match_id(request))});
+    respond({Outcome::kAnswered, {make_error(StatusCode::kFailedPrecondition,
+                                       R"(match "{}" is still running)", get_match_id(request))}});
   }
 }
 
-// Extends the response to a GetMatchRequest, whose format must stay compatible with 0.3.0.
-struct GetStatusRequest {
-  struct Response {
-    ServeRequest::Response response;
-    std::vector<std::string> ready_standby_nodes;
-    TICKWIRE_FIELDS(response, ready_standby_nodes)
-  };
-
-  static constexpr RpcMethod kMethod = RpcMethod::kGetStatus;
-  std::string match_id;
-  TICKWIRE_FIELDS(match_id)
-};
+// Returns `outcome` with the record of `match`, which may be null, or kFinished if that is final.
+ServeResponse make_unanswered_response(const HostedMatch* match, Outcome outcome) {
+  if (match == nullptr || match->get_replica().get_revision() == 0) {
+    return {outcome};
+  }
+  const MatchConfig& record = match->get_replica().get_config();
+  return {.outcome = record.is_final() ? Outcome::kFinished : outcome, .record = record};
+}
 
 class RequestServer {
  public:
-  RequestServer(WorkerContext& context, const WorkerDirectory& directory, MatchTable& matches)
-      : context_(context),
-        directory_(directory),
-        matches_(matches),
-        verifier_(context, directory, matches) {}
+  RequestServer(WorkerContext& context, MatchTable& matches) : context_(context), matches_(matches) {}
 
-  void serve_call(const ServeRequest& call, const Callback<ServeRequest::Response>& respond) {
-    HostedMatch* const match = matches_.find_match(get_match_id(call.request));
-    MatchRunner* const runner = match == nullptr ? nullptr : match->find_leading_runner();
-    // After its last frame a match is about to be recorded as ended, and the caller will see that.
-    // After kUnavailable it asks this worker again, and spares the store.
-    const bool is_over = runner != nullptr && runner->get_match().is_over();
-    if (is_over && !is_command(call.request)) {
-      respond(ControlResponse{make_unrecorded_end_error(get_match_id(call.request))});
-    } else if (Status status = validate_control_request(call.request); !status.is_ok()) {
-      respond(ControlResponse{std::move(status)});
-    } else if (const auto* const token = std::get_if<IssueTokenRequest>(&call.request)) {
-      serve_token(*token, respond);
-    } else if (runner == nullptr || is_over) {
-      respond(std::nullopt);
+  void serve_call(const ServeRequest& call, const Callback<ServeResponse>& respond) {
+    HostedMatch* const match = find_serving_replica(call);
+    if (Status status = validate_control_request(call.request); !status.is_ok()) {
+      respond({Outcome::kAnswered, {std::move(status)}});
+    } else if (match == nullptr || match->find_match() == nullptr) {
+      respond({Outcome::kNotPrimary});
     } else {
-      // A queued request needs no verification, because its response waits for its tick's release.
-      const auto enqueue = [&](const auto& queued) {
-        runner->get_backend_queue().add_request(queued, respond);
-      };
-      std::visit(Overloaded{[&](const SendCommandRequest& command) { enqueue(command); },
-                            [&](const KickPlayerRequest& kick) { enqueue(kick); },
-                            [&](const EndMatchRequest& end) { enqueue(end); },
-                            [&](const auto&) { serve_query(call.request, *match, respond); }},
-                 call.request);
+      serve_request(call.request, *match, respond);
     }
-  }
-
-  void serve_status(const GetStatusRequest& request,
-                    const Callback<GetStatusRequest::Response>& respond) {
-    std::vector<std::string> nodes;
-    if (const HostedMatch* const match = matches_.find_match(request.match_id)) {
-      for (const Successor& successor : match->get_replica().list_successors(context_.get_now())) {
-        nodes.push_back(successor.endpoint.worker.node);
-      }
-    }
-    serve_call({GetMatchRequest{request.match_id}},
-               [nodes, respond](ServeRequest::Response response) {
-                 respond({std::move(response), nodes});
-               });
   }
 
  private:
-  void serve_query(const ControlRequest& request, const HostedMatch& match,
-                   const Callback<ServeRequest::Response>& respond) {
-    verify_running(match, [this, request, respond, id = match.get_id()](bool is_running) {
-      HostedMatch* const primary = matches_.find_replica(id);
-      MatchRunner* const runner = primary == nullptr ? nullptr : primary->find_leading_runner();
-      if (runner != nullptr && is_running) {
-        answer_query(request, *primary, *runner, context_.get_now(), respond);
+  [[nodiscard]] HostedMatch* find_serving_replica(const ServeRequest& call) const {
+    const std::string& match_id = get_match_id(call.request);
+    if (HostedMatch* const active = matches_.find_match(match_id, call.incarnation)) {
+      return active;
+    }
+    const auto finished = std::ranges::find_if(matches_.get_matches(), [&](const auto& match) {
+      return match->get_replica().get_role() == ReplicaRole::kFinished &&
+             match->is_replica_of(match_id, call.incarnation);
+    });
+    return finished == matches_.get_matches().end() ? nullptr : finished->get();
+  }
+
+  void serve_request(const ControlRequest& request, HostedMatch& match,
+                     const Callback<ServeResponse>& respond) {
+    const Replica& replica = match.get_replica();
+    const Match& state = *match.find_match();
+    MatchRunner* const runner = match.find_leading_runner();
+    const auto* const command = std::get_if<SendCommandRequest>(&request);
+    if (auto repeat = command != nullptr ? find_command_response(state, *command, replica.get_saved_tick())
+                                          : std::nullopt) {
+      respond({Outcome::kAnswered, *std::move(repeat)});
+    } else if (!match.is_active() || (runner != nullptr && state.is_over()) ||
+               (match.is_primary() && state.get_abort())) {
+      respond(make_unanswered_response(&match, Outcome::kFinishing));
+    } else if (const auto* const token = std::get_if<IssueTokenRequest>(&request)) {
+      serve_token(*token, match, respond);
+    } else if (const auto* const abort = std::get_if<AbortMatchRequest>(&request)) {
+      serve_abort(*abort, match, respond);
+    } else if (runner == nullptr) {
+      respond(make_unanswered_response(&match, Outcome::kNotPrimary));
+    } else if (command != nullptr) {
+      // A queued request needs no quorum read, because its response waits until its tick is saved.
+      runner->get_backend_queue().add_request(*command, respond);
+    } else if (const auto* const kick = std::get_if<KickPlayerRequest>(&request)) {
+      runner->get_backend_queue().add_request(*kick, respond);
+    } else if (std::holds_alternative<EndMatchRequest>(request)) {
+      runner->get_backend_queue().request_end();
+      respond(make_unanswered_response(&match, Outcome::kFinishing));
+    } else {
+      serve_query(request, match, respond);
+    }
+  }
+
+  void serve_abort(const AbortMatchRequest& request, HostedMatch& match,
+                   const Callback<ServeResponse>& respond) const {
+    const Replica& replica = match.get_replica();
+    const bool can_abort = replica.get_role() == ReplicaRole::kPrimary ||
+                           replica.may_resume_match(24h, context_.get_now());
+    if (can_abort) {
+      match.abort_match(fmt::format("the backend aborted the match{}{}",
+                                    request.reason.empty() ? "" : ": ", request.reason));
+    }
+    respond(make_unanswered_response(&match, can_abort ? Outcome::kFinishing : Outcome::kNotPrimary));
+  }
+
+  // `match` calls the callback of `confirm_record` before it is destroyed.
+  void serve_query(const ControlRequest& request, HostedMatch& match,
+                   const Callback<ServeResponse>& respond) {
+    match.confirm_record([this, request, respond, &match](bool is_confirmed) {
+      if (MatchRunner* const runner = match.find_leading_runner(); is_confirmed && runner != nullptr) {
+        answer_query(request, match, *runner, context_.get_now(), respond);
       } else {
-        respond(std::nullopt);
+        respond(make_unanswered_response(&match, Outcome::kNotPrimary));
       }
     });
   }
 
   // A token grants no seat, so it needs no working primary. Its client then waits at the replicas
   // while the failover completes.
-  [[nodiscard]] const Replica* find_token_issuer(const std::string& match_id) const {
-    const HostedMatch* const match = matches_.find_match(match_id);
-    return match != nullptr &&
-                   match->get_replica().may_resume_match(kMaxStallWithTokens, context_.get_now())
-               ? &match->get_replica()
-               : nullptr;
-  }
-
-  void serve_token(const IssueTokenRequest& request,
-                   const Callback<ServeRequest::Response>& respond) {
-    if (find_token_issuer(request.match_id) == nullptr) {
-      respond(std::nullopt);
-      return;
-    }
-    verify_running(*matches_.find_match(request.match_id),
-                   [this, request, respond](bool is_running) {
-                     if (const Replica* const issuer = find_token_issuer(request.match_id);
-                         issuer != nullptr && is_running) {
-                       respond(issue_token(request, issuer->get_config(), directory_, context_));
-                     } else {
-                       respond(std::nullopt);
-                     }
-                   });
-  }
-
-  // Calls `callback` at once for a primary that replicates on time.
-  void verify_running(const HostedMatch& match, const Callback<bool>& callback) {
-    const Replica& replica = match.get_replica();
-    // After a long pause, the time of a tick is that of a shifted schedule.
-    const Tick tick = replica.get_replicated_tick();
-    const Duration lag =
-        context_.get_now() -
-        std::min(replica.get_tick_time(tick), tick == 0 ? kNever : replica.get_release_time());
-    if (replica.get_role() == ReplicaRole::kPrimary && lag <= context_.options.failure_timeout) {
-      callback(true);
-      return;
-    }
-    verifier_.verify_running(
-        match.get_spec().match_id, replica.get_config(),
-        [this, callback, id = match.get_id(),
-         last_tick = replica.get_last_tick()](bool is_running) {
-          // The release of a tick that ran after the request also shows that the match was running.
-          const HostedMatch* const verified = matches_.find_replica(id);
-          callback(is_running || (verified != nullptr &&
-                                  verified->get_replica().get_replicated_tick() > last_tick));
-        });
+  void serve_token(const IssueTokenRequest& request, HostedMatch& match,
+                   const Callback<ServeResponse>& respond) {
+    const auto may_resume = [this, &match] {
+      return match.get_replica().may_resume_match(kMaxStallWithTokens, context_.get_now());
+    };
+    const auto answer = [=, this, &match](bool is_confirmed) {
+      respond(is_confirmed && may_resume()
+                  ? ServeResponse{Outcome::kAnswered, issue_token(request, match.get_replica(), context_)}
+                  : make_unanswered_response(&match, Outcome::kNotPrimary));
+    };
+    may_resume() ? match.confirm_record(answer) : answer(false);
   }
 
   WorkerContext& context_;
-  const WorkerDirectory& directory_;
   MatchTable& matches_;
-  PhaseVerifier verifier_;
 };
 
 }  // namespace
 
-void serve_primary_requests(WorkerContext& context, const WorkerDirectory& directory,
-                            MatchTable& matches) {
-  serve_crash_reports(context);
+void serve_primary_requests(WorkerContext& context, MatchTable& matches) {
   context.rpc.serve<ReadHistoryRequest>(
       [&matches](const ReadHistoryRequest& request,
                  const Callback<ReadHistoryRequest::Response>& respond) {
@@ -273,26 +263,8 @@ void serve_primary_requests(WorkerContext& context, const WorkerDirectory& direc
         }
         respond(match != nullptr && match->get_replica().has_durable_standby(request.first_event));
       });
-  const auto server = std::make_shared<RequestServer>(context, directory, matches);
+  const auto server = std::make_shared<RequestServer>(context, matches);
   context.rpc.serve<ServeRequest>(std::bind_front(&RequestServer::serve_call, server));
-  context.rpc.serve<GetStatusRequest>(std::bind_front(&RequestServer::serve_status, server));
-}
-
-void fetch_match_status(Rpc& rpc, const WorkerEndpoint& worker, const std::string& match_id,
-                        CallOptions options, Callback<Result<ServeRequest::Response>> callback) {
-  rpc.call(worker, GetStatusRequest{match_id}, options,
-           [callback = std::move(callback)](Result<GetStatusRequest::Response> answer) {
-             if (!answer.is_ok()) {
-               callback(answer.get_status());
-               return;
-             }
-             auto* const status =
-                 answer->response ? std::get_if<MatchStatus>(&answer->response->body) : nullptr;
-             if (status != nullptr && status->progress) {
-               status->progress->ready_standby_nodes = std::move(answer->ready_standby_nodes);
-             }
-             callback(std::move(answer->response));
-           });
 }
 
 }  // namespace tickwire

@@ -1,10 +1,7 @@
 #include "node/worker/worker.h"
 
-#include "node/archive/copy_service.h"
-#include "node/control/key_monitor.h"
-#include "node/control/worker_health.h"
+#include "node/services/worker_stopped.h"
 #include "node/worker/primary_service.h"
-#include "node/worker/request_router.h"
 
 namespace tickwire {
 namespace {
@@ -18,22 +15,12 @@ class Worker::Implementation final : private PeerReceiver {
  public:
   Implementation(WorkerOptions options, const GameDefinition& game, WorkerIo& io, TimePoint now)
       : context(std::move(options), game, io, now),
-        registration(context, WorkerKeyRange::of_build(game.build), kVerificationInterval,
-                     [this] {
-                       verifier.handle_registration();
-                       check_keys_once();
-                     }),
-        machine_traffic(context),
-        directory(context),
-        key_monitor(context, registration, directory),
-        archives(context, directory, key_monitor),
-        copy_service(context, archives),
-        matches(context, directory, archives, machine_traffic),
-        verifier(context, matches, archives, directory, registration, machine_traffic),
-        sweeper(context, registration, directory, key_monitor, matches, verifier),
-        router(context, directory, matches, archives, sweeper) {
-    serve_primary_requests(context, directory, matches);
-    matches.get_gateway().set_match_locator(std::bind_front(&RequestRouter::locate_match, &router));
+        directory(context, [this] { return get_stats(); }) {
+    serve_primary_requests(context, matches);
+    matches.get_gateway().set_location_lookup(std::bind_front(&Implementation::locate_match, this));
+    context.messages.subscribe<MatchLocationResponse>([this](const MatchLocationResponse& response) {
+      location_callbacks_.extract(response.lookup_id).mapped()(response.location, context.get_now());
+    });
   }
 
   // Runs `function` as one call from the driver at `now`.
@@ -56,7 +43,7 @@ class Worker::Implementation final : private PeerReceiver {
     matches.get_cost_model().record_datagrams(datagrams.size(), datagrams.size() - accepted_count);
   }
 
-  void handle_peer_datagram(const Address& source, std::span<std::byte> datagram) {
+  void handle_peer_datagram(std::span<std::byte> datagram) {
     const PeerLinkStats& stats = context.link.get_stats();
     const std::uint64_t forged_count = stats.forged_datagram_count;
     const auto count_rejections = [&] {
@@ -67,7 +54,7 @@ class Worker::Implementation final : private PeerReceiver {
     context.link.handle_datagram(datagram, context.get_now(), *this);
     matches.get_cost_model().record_datagrams(1, count_rejections() - rejected_count);
     if (stats.forged_datagram_count != forged_count) {
-      key_monitor.handle_forged_datagram(source, datagram);
+      directory.report_forged_datagram();
     }
   }
 
@@ -99,8 +86,7 @@ class Worker::Implementation final : private PeerReceiver {
   }
 
   void update_hosting_policy() {
-    archives.set_accepting(is_disk_healthy && !is_draining && !is_cordoned);
-    if (is_exiting || !is_disk_healthy) {
+    if (is_stopped || !is_disk_healthy) {
       matches.set_hosting_policy(HostingPolicy::kNone);
     } else if (is_draining) {
       matches.set_hosting_policy(HostingPolicy::kStalledMatchesOnly);
@@ -121,54 +107,51 @@ class Worker::Implementation final : private PeerReceiver {
   }
 
   void stop_when_empty() {
-    // A drain may time out, so its copies do not wait for its replicas.
-    if (is_draining || matches.get_matches().empty()) {
-      archives.start_evacuation();
-    }
-    is_stopping = matches.is_empty_past_referral_period() && archives.is_evacuated();
-    if (is_stopping && is_draining) {
-      router.stop_waiting_for_loads();
-    }
-    if (is_stopping && router.is_idle() && copy_service.is_idle()) {
-      is_exiting = true;  // No further replica may arrive.
-      start_stopping(is_draining);
-      archives.report_remaining_copies();
-      machine_traffic.deregister(
-          [this] { registration.deregister([this] { is_stopped = true; }); });
+    voters.set_draining(is_draining || matches.get_matches().empty());
+    if (matches.is_empty_past_referral_period() && voters.is_drained() && outbox.is_idle()) {
+      is_stopped = true;
+      update_hosting_policy();
+      context.messages.send_to_control_plane(WorkerStopped{context.options.worker_index});
     } else {
       context.scheduler.run_after(kStopCheckInterval, [this] { stop_when_empty(); });
     }
   }
 
+  [[nodiscard]] WorkerStats get_stats() const {
+    WorkerStats stats = matches.get_stats();
+    stats.witness_count = voters.count_witnesses();
+    const PeerLinkStats& link = context.link.get_stats();
+    stats.malformed_datagram_count += link.malformed_datagram_count + malformed_message_count;
+    stats.forged_datagram_count += link.forged_datagram_count;
+    stats.replayed_datagram_count += link.replayed_datagram_count;
+    return stats;
+  }
+
   WorkerContext context;
-  WorkerRegistration registration;
-  MachineTraffic machine_traffic;
-  WorkerDirectory directory;
-  KeyMonitor key_monitor;
-  ArchiveManager archives;
-  CopyService copy_service;
-  MatchTable matches;
-  RecordVerifier verifier;
-  MatchSweeper sweeper;
-  RequestRouter router;
+  DirectoryClient directory;
+  VoterTable voters{context};
+  OutboxWriter outbox{context};
+  MatchTable matches{context, directory, voters, outbox};
   bool is_cordoned = false;
   bool is_draining = false;
-  bool is_stopping = false;
-  bool is_exiting = false;
   bool is_stopped = false;
   bool is_disk_healthy = true;
   std::uint64_t malformed_message_count = 0;
 
  private:
   static constexpr Duration kTimerSlack = 5ms;
-  static constexpr Duration kVerificationInterval = 60s;
   static constexpr Duration kStopCheckInterval = 50ms;
 
-  // After the registration, so that of two workers that start together one finds the other.
-  void check_keys_once() {
-    if (!std::exchange(has_checked_keys_, true)) {
-      key_monitor.request_check();
+  using LocationCallback = std::function<void(std::optional<MatchLocation>, TimePoint)>;
+
+  void locate_match(const std::string& match_id, Incarnation incarnation, LocationCallback respond) {
+    if (const MatchConfig* const config = voters.find_running_config(incarnation)) {
+      respond(MatchLocation{.replicas = get_members(*config)}, context.get_now());
+      return;
     }
+    location_callbacks_[++last_lookup_id_] = std::move(respond);
+    context.messages.send_to_control_plane(
+        MatchLocationRequest{context.options.worker_index, last_lookup_id_, match_id, incarnation});
   }
 
   void handle_peer_message(const Peer& source, ByteSpan bytes) override {
@@ -181,38 +164,23 @@ class Worker::Implementation final : private PeerReceiver {
 
   void handle_peer_successor(const Peer& peer, WorkerId successor) override {
     context.rpc.record_successor(peer.id, successor);
-  }
-
-  void handle_peer_gone(const Peer& peer) override {
-    context.rpc.handle_peer_gone(peer);
     for (const auto& match : matches.get_matches()) {
-      match->handle_worker_gone(peer.id);
+      match->handle_worker_gone(peer.id, successor);
     }
   }
+
+  void handle_peer_gone(const Peer& peer) override { context.rpc.handle_peer_gone(peer); }
 
   bool handle_message(const Peer& source, const ReplicaMessage& message) {
-    HostedMatch* const match = matches.find_replica(message.destination);
-    if (match != nullptr) {
-      const bool is_refused =
-          match->get_replica().get_role() == ReplicaRole::kEmpty &&
-          send_later_record(source, message, match->get_spec().identity.incarnation);
-      return is_refused || match->handle_message(source, message.body);
+    if (HostedMatch* const match = matches.find_replica(message.destination)) {
+      return match->handle_message(source, message.body);
     }
-    if (!send_later_record(source, message, message.destination)) {
-      context.sender.send(source, ReplicaGoneMessage{message.destination, message.source});
-    }
+    context.sender.send(source, ReplicaGoneMessage{message.destination, message.source});
     return true;
   }
 
-  // Answers `message` with the record of the replica or incarnation `id`. Returns false unless that
-  // is newer than the sender's.
-  bool send_later_record(const Peer& source, const ReplicaMessage& message, std::uint64_t id) {
-    const std::optional<Bytes> notice =
-        archives.get_closed_records().make_notice(id, message.destination, message.body);
-    if (notice) {
-      context.sender.send(source, ReplicaMessage{message.destination, message.source, *notice});
-    }
-    return notice.has_value();
+  bool handle_message(const Peer& source, const VoterEnvelope& envelope) {
+    return voters.handle_message(source, envelope);
   }
 
   bool handle_message(const Peer& /*source*/, const ReplicaGoneMessage& message) const {
@@ -224,9 +192,6 @@ class Worker::Implementation final : private PeerReceiver {
 
   bool handle_message(const Peer& source, const RpcRequestMessage& message) {
     matches.get_cost_model().record_control_event();
-    if (context.options.ignores_rpc_method && context.options.ignores_rpc_method(message.method)) {
-      return true;
-    }
     return context.rpc.handle_request(source, message);
   }
 
@@ -236,14 +201,12 @@ class Worker::Implementation final : private PeerReceiver {
   }
 
   bool was_last_task_timer_ = false;
-  bool has_checked_keys_ = false;
+  std::uint64_t last_lookup_id_ = 0;
+  std::map<std::uint64_t, LocationCallback> location_callbacks_;
 };
 
 Worker::Worker(WorkerOptions options, const GameDefinition& game, WorkerIo& io, TimePoint now)
-    : implementation_(std::make_unique<Implementation>(std::move(options), game, io, now)) {
-  serve_health_requests(implementation_->context,
-                        [this] { return WorkerHealth{is_ready(), get_stats()}; });
-}
+    : implementation_(std::make_unique<Implementation>(std::move(options), game, io, now)) {}
 
 Worker::~Worker() = default;
 
@@ -251,15 +214,19 @@ void Worker::handle_client_datagrams(std::span<const ReceivedDatagram> datagrams
   implementation_->run_call(now, [&] { implementation_->handle_client_datagrams(datagrams); });
 }
 
-void Worker::handle_peer_datagram(const Address& source, std::span<std::byte> datagram,
+void Worker::handle_peer_datagram(const Address& /*source*/, std::span<std::byte> datagram,
                                   TimePoint now) {
-  implementation_->run_call(now, [&] { implementation_->handle_peer_datagram(source, datagram); });
+  implementation_->run_call(now, [&] { implementation_->handle_peer_datagram(datagram); });
 }
 
-void Worker::handle_store_response(std::uint64_t attempt_id, const StoreResponse& response,
+void Worker::handle_store_response(std::uint64_t request_id, Result<StoreResponse> response,
                                    TimePoint now) {
   implementation_->run_call(
-      now, [&] { implementation_->context.store.handle_response(attempt_id, response); });
+      now, [&] { implementation_->context.store.handle_response(request_id, std::move(response)); });
+}
+
+void Worker::handle_local_message(const LocalMessage& message, TimePoint now) {
+  implementation_->run_call(now, [&] { implementation_->context.messages.handle_message(message); });
 }
 
 void Worker::handle_journal_progress(const JournalProgress& progress, TimePoint now) {
@@ -267,6 +234,7 @@ void Worker::handle_journal_progress(const JournalProgress& progress, TimePoint 
     implementation_->context.journal_progress = progress;
     implementation_->is_disk_healthy = progress.is_healthy;
     implementation_->update_hosting_policy();
+    implementation_->voters.handle_journal_progress();
     for (const auto& match : implementation_->matches.get_matches()) {
       match->handle_durable_records(progress.durable_record_count);
     }
@@ -281,12 +249,6 @@ void Worker::handle_archive_completion(std::uint64_t task_id, TimePoint now) {
 void Worker::handle_background_completion(std::uint64_t task_id, TimePoint now) {
   implementation_->run_call(
       now, [&] { implementation_->context.background.handle_completion(task_id); });
-}
-
-void Worker::handle_control_request(std::uint64_t request_id, ControlRequest request,
-                                    TimePoint now) {
-  implementation_->run_call(
-      now, [&] { implementation_->router.handle_request(request_id, std::move(request)); });
 }
 
 bool Worker::run_next_task(TimePoint now) {
@@ -313,16 +275,10 @@ void Worker::record_busy_time(Duration duration, Duration client_input_time) {
   costs.record_activity(Activity::kClientInput, client_input_time, 0);
 }
 
-void Worker::set_keyring(std::shared_ptr<const Keyring> keyring, TimePoint now) {
+void Worker::set_keyring(std::shared_ptr<const Keyring> keyring, TimePoint /*now*/) {
   implementation_->context.link.set_keyring(keyring);
   implementation_->matches.get_gateway().set_keyring(keyring);
   implementation_->context.options.keyring = std::move(keyring);
-  if (implementation_->registration.is_registered()) {
-    implementation_->run_call(now, [&] {
-      implementation_->key_monitor.request_check();
-      implementation_->archives.refresh_store_identity();
-    });
-  }
 }
 
 void Worker::start_cordon(TimePoint now) {
@@ -334,17 +290,6 @@ void Worker::start_drain(TimePoint now) {
   implementation_->run_call(now,
                             [&] { implementation_->start_stopping(implementation_->is_draining); });
 }
-
-bool Worker::is_ready() const {
-  // The store of a standalone node starts empty, and gets its records back from the disk.
-  const bool has_records =
-      !implementation_->context.options.is_standalone || implementation_->archives.is_recovered();
-  return has_records && implementation_->registration.is_registered() &&
-         implementation_->key_monitor.are_keys_accepted() && !implementation_->is_cordoned &&
-         !implementation_->is_draining;
-}
-
-bool Worker::is_stopping() const { return implementation_->is_stopping; }
 
 bool Worker::is_stopped() const { return implementation_->is_stopped; }
 
@@ -367,17 +312,6 @@ void Worker::handle_background_crash(std::uint64_t task_id) {
   send_crash_notice();
 }
 
-WorkerStats Worker::get_stats() const {
-  WorkerStats stats = implementation_->matches.get_stats();
-  stats.archive_copy_count = implementation_->archives.get_copy_count();
-  stats.remaining_copy_count = implementation_->archives.count_remaining_copies();
-  stats.is_stopping = is_stopping();
-  const PeerLinkStats& link = implementation_->context.link.get_stats();
-  stats.malformed_datagram_count +=
-      link.malformed_datagram_count + implementation_->malformed_message_count;
-  stats.forged_datagram_count += link.forged_datagram_count;
-  stats.replayed_datagram_count += link.replayed_datagram_count;
-  return stats;
-}
+WorkerStats Worker::get_stats() const { return implementation_->get_stats(); }
 
 }  // namespace tickwire

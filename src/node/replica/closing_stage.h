@@ -1,0 +1,32 @@
+// A hosted replica whose match is over: it gives its clients their last events and the outcome.
+#pragma once
+
+#include "node/replica/final_frame_fetcher.h"
+#include "node/replica/replica_context.h"
+
+namespace tickwire {
+
+class ClosingStage {
+ public:
+  // Requires ReplicaRole::kFinished. Both references must outlive the stage, which is complete
+  // when the runner's sessions are closed.
+  ClosingStage(const ReplicaContext& context, MatchRunner& runner, bool can_apply_frames) {
+    MatchSessions& sessions = runner.get_sessions();
+    // kMatchEnded tells a client that it has every event, so it needs the last frame.
+    if (context.replica.get_config().phase != MatchPhase::kEnded) {
+      sessions.close(DisconnectReason::kMatchAborted, context.get_now());
+    } else if (runner.get_match().is_over()) {
+      sessions.close(DisconnectReason::kMatchEnded, context.get_now());
+    } else if (sessions.get_session_count() > 0 && can_apply_frames &&
+               runner.get_tick() == context.replica.get_last_tick()) {
+      final_frame_fetcher_.emplace(context.worker, context.replica, runner, context.poll_replica);
+    } else {
+      sessions.close_without_notice();
+    }
+  }
+
+ private:
+  std::optional<FinalFrameFetcher> final_frame_fetcher_;
+};
+
+}  // namespace tickwire
