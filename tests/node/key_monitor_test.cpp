@@ -11,9 +11,7 @@ class KeyMonitorTest : public ClusterTest {
   }
 
   void set_keyring(int node_index, const std::shared_ptr<const Keyring>& keyring) {
-    cluster->get_node(node_index).post_to_workers([keyring](Worker& worker, TimePoint now) {
-      worker.set_keyring(keyring, now);
-    });
+    cluster->get_node(node_index).set_keyring(keyring);
   }
 
   void restart_node(int node_index, const std::shared_ptr<const Keyring>& keyring) {

@@ -131,8 +131,7 @@ TEST_F(LoadBalancerTest, ManyOverloadedWorkersDoNotOverloadTheOnlyIdleOne) {
 
 TEST_F(LoadBalancerTest, CordonedWorkerTakesNoPrimary) {
   start_matches({.node_count = 2, .standby_count = 1}, 10, 4);
-  cluster->get_node(1).post_to_workers(
-      [](Worker& worker, TimePoint now) { worker.start_cordon(now); });
+  cluster->get_node(1).start_cordon();
   add_players({0}, 4);
   cluster->run_for(5s);
   EXPECT_LT(get_stats(0).snapshot_rate_limit, 60);

@@ -86,11 +86,7 @@ TEST(NodeListFileTest, LargeListIsReadBackAndCorruptionIsDetected) {
   ASSERT_TRUE(write_node_list_file(files, make_node_list(records)).is_ok());
   EXPECT_EQ(*read_node_list_file(files), records);
 
-  Bytes bytes;
-  ASSERT_TRUE(files.read_file(kNodeListFileName, 0, 1 << 20, bytes).is_ok());
-  bytes[bytes.size() / 2] ^= std::byte{1};
-  ASSERT_TRUE(files.remove_file(kNodeListFileName).is_ok());
-  ASSERT_TRUE((*files.create_file(kNodeListFileName))->append(bytes).is_ok());
+  files.corrupt_byte(kNodeListFileName, 70'000);
   EXPECT_EQ(read_node_list_file(files).get_status().get_code(), StatusCode::kDataLoss);
 }
 

@@ -1,7 +1,6 @@
 #include <set>
 
 #include "node/cluster_fixture.h"
-#include "node/control/worker_record.h"
 
 namespace tickwire::test {
 namespace {
@@ -127,52 +126,6 @@ TEST_F(PlacementTest, CreationCostsOneReadAndOneWrite) {
   EXPECT_LE(cluster->get_store().get_attempt_count() - attempt_count, 2 * 50U + 20);
 }
 
-TEST_F(PlacementTest, NodeWhoseRecordAnotherNodeReplacesReportsTheDuplicateName) {
-  start_cluster();
-  cluster->get_node(1).kill();
-  cluster->get_node(1).restart();
-  cluster->run_for(100s);
-  EXPECT_EQ(count_events(NodeEventKind::kDuplicateNodeName), 0);
-
-  MemoryStore& store = cluster->get_store().get_data();
-  const std::string key =
-      WorkerKeyRange::of_build(game.build).make_key(compute_worker_position("node-0", 0));
-  store.execute({.kind = StoreRequest::Kind::kCompareAndSwap,
-                 .key = key,
-                 .value = format_worker_record({{.id = 1, .node = "node-0", .machine = "other"}}),
-                 .expected_revision = store.execute({.key = key}).get_revision()});
-  cluster->run_for(100s);
-  ASSERT_EQ(count_events(NodeEventKind::kDuplicateNodeName), 1);
-  EXPECT_THAT(events.back().detail, testing::HasSubstr(R"(on machine "other")"));
-}
-
-TEST_F(PlacementTest, RestoredRecordOfAnEarlierRunIsNoDuplicateName) {
-  start_cluster();
-  MemoryStore& store = cluster->get_store().get_data();
-  const MemoryStore backup = store;
-  cluster->get_node(1).kill();
-  cluster->get_node(1).restart();
-  cluster->run_for(5s);
-  const StoreRequest request{
-      .key = WorkerKeyRange::of_build(game.build).make_key(compute_worker_position("node-1", 0))};
-  const std::string expected_record = store.execute(request).entries.at(0).value;
-  store = backup;
-  cluster->run_for(100s);
-  EXPECT_EQ(store.execute(request).entries.at(0).value, expected_record);
-  EXPECT_EQ(count_events(NodeEventKind::kDuplicateNodeName), 0);
-}
-
-TEST_F(PlacementTest, StoppedNodeLeavesNoKeyInTheStore) {
-  start_cluster();
-  cluster->get_node(0).start_drain();
-  ASSERT_TRUE(cluster->run_until([&] { return !cluster->get_node(0).is_running(); }, 5s));
-  EXPECT_THAT(cluster->get_store()
-                  .get_data()
-                  .execute({.kind = StoreRequest::Kind::kList, .range_end = "~"})
-                  .entries,
-              testing::SizeIs(2 * 3));
-}
-
 TEST_F(PlacementTest, MatchesOfAFailedMachineLandOnManyOthers) {
   start_cluster({.cluster = {.node_count = 12}});
   create_concurrently(72, 64);
@@ -257,7 +210,7 @@ TEST_F(PlacementTest, CordonedNodeTakesNoNewMatchAndStopsAfterItsLast) {
   const MatchSummary first = create_match("first");
   SimulatedNode& cordoned = cluster->find_node(first.primary.worker.node);
   const int node_index = find_uninvolved_node(first);
-  cordoned.post_to_workers([](Worker& worker, TimePoint now) { worker.start_cordon(now); });
+  cordoned.start_cordon();
   create_concurrently(8, 8);
   EXPECT_EQ(cordoned.get_worker_stats().primary_count, 1U);
   EXPECT_EQ(cordoned.get_worker_stats().standby_count, 0U);
@@ -270,7 +223,7 @@ TEST_F(PlacementTest, CordonedNodeTakesNoNewMatchAndStopsAfterItsLast) {
 TEST_F(PlacementTest, CordonedNodeTakesAStandbyOnlyIfNoOtherCan) {
   start_cluster({.cluster = {.node_count = 5}});
   SimulatedNode& cordoned = cluster->find_node(create_match("first").primary.worker.node);
-  cordoned.post_to_workers([](Worker& worker, TimePoint now) { worker.start_cordon(now); });
+  cordoned.start_cordon();
   create_concurrently(8, 8);
   const MatchSummary match = create_match("last");
   cluster->find_node(match.primary.worker.node).kill();

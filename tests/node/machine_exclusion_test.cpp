@@ -1,0 +1,46 @@
+// A fault of one machine must not be met again on each of its workers.
+#include "node/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class MachineExclusionTest : public ClusterTest, public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  void SetUp() override {
+    start_cluster({.seed = GetParam(), .cluster = {.node_count = 4, .threads_per_node = 8}});
+  }
+
+  MatchSummary create_match_with_one_standby(const std::string& match_id) {
+    MatchSpec spec = make_test_spec(match_id);
+    spec.standby_count = 1;
+    return call<MatchStatus>(CreateMatchRequest{spec}).summary;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MachineExclusionTest, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(MachineExclusionTest, MachineWithoutTheStoreDelaysNoCreation) {
+  cluster->get_node(3).set_conditions({.blocks_store = true});
+  cluster->run_for(5s);
+  for (int index = 0; index < 12; ++index) {
+    const TimePoint start_time = cluster->get_time();
+    EXPECT_NE(create_match(std::to_string(index)).primary.worker.node, "node-3");
+    EXPECT_LT(to_seconds(cluster->get_time() - start_time), 0.5);
+  }
+}
+
+TEST_P(MachineExclusionTest, StandbyWithAHungDiskIsReplacedOnceAndOnAnotherMachine) {
+  const MatchSummary match = create_match_with_one_standby("m");
+  const std::string hung_node = match.standbys.at(0).worker.node;
+  cluster->find_node(hung_node).set_conditions({.fsync_delay = 1min});
+  events.clear();
+  join_match({"m", "player"});
+  cluster->run_for(30s);
+  const MatchRecord record = cluster->get_record("m");
+  ASSERT_EQ(record.config.standbys.size(), 1U);
+  EXPECT_NE(record.config.standbys[0].worker.node, hung_node);
+  EXPECT_EQ(count_events(NodeEventKind::kStandbySeeded), 1);
+}
+
+}  // namespace
+}  // namespace tickwire::test
