@@ -64,7 +64,7 @@ class Resolution : public std::enable_shared_from_this<Resolution> {
     }
     if (const StoredMatch* const row = find_row();
         row != nullptr && row->owns_id && row->revision > 0) {
-      locator_.cache_record(key_.match_id, {row->record, row->revision});
+      locator_.cache_record({key_.match_id, row->revision, row->record});
     }
     evaluate_answers();
   }
