@@ -13,6 +13,7 @@
 
 #include "common/error.h"
 #include "common/serialization.h"
+#include "common/text.h"
 #include "runtime/network/udp_socket.h"
 
 namespace tickwire {

@@ -19,17 +19,18 @@ TEST_P(DeletedRowsTest, MatchKeepsItsIdAndFailsOverAndCreationsResume) {
   const TestPlayer player(issue_token(0, "m", "player"));
   ASSERT_TRUE(player.wait_for_progress());
 
-  ASSERT_EQ(query_store(GetParam()
-                            ? "WITH n AS (DELETE FROM nodes) DELETE FROM matches RETURNING match_id"
-                            : "DELETE FROM matches RETURNING match_id"),
+  ASSERT_EQ(query_store(GetParam() ? "WITH n AS (DELETE FROM tickwire_nodes) DELETE FROM "
+                                     "tickwire_matches RETURNING match_id"
+                                   : "DELETE FROM tickwire_matches RETURNING match_id"),
             "m");
   for (std::size_t index = 0; index < cluster->get_nodes().size(); ++index) {
     EXPECT_EQ(create_match(index, "m").primary.id, match.primary.id);
   }
   create_match(0, "other");
 
-  ASSERT_TRUE(wait_until(
-      [&] { return query_store("SELECT count(*) FROM matches WHERE match_id = 'm'") == "1"; }));
+  ASSERT_TRUE(wait_until([&] {
+    return query_store("SELECT count(*) FROM tickwire_matches WHERE match_id = 'm'") == "1";
+  }));
   cluster->signal_node(get_node_index(match.primary), SIGKILL);
   EXPECT_TRUE(player.wait_for_progress());
 }

@@ -77,10 +77,11 @@ TEST_F(NodeStopTest, DrainOutlastsItsTimeoutWhileAnUploadProgresses) {
     call_api<AppliedTick>(0, SendCommandRequest{"m", make_event_storm_command(2500)});
   }
   // Each page of events takes the store 250 ms.
-  for (const char* sql : {"CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN "
-                          "PERFORM pg_sleep(0.25); RETURN NEW; END'",
-                          "CREATE TRIGGER delay_page BEFORE INSERT ON event_pages FOR EACH ROW "
-                          "EXECUTE FUNCTION delay_row()"}) {
+  for (const char* sql :
+       {"CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN "
+        "PERFORM pg_sleep(0.25); RETURN NEW; END'",
+        "CREATE TRIGGER delay_page BEFORE INSERT ON tickwire_event_pages FOR EACH ROW "
+        "EXECUTE FUNCTION delay_row()"}) {
     ASSERT_EQ(cluster->get_postgres().query_member(0, sql).get_status().get_message(), "");
   }
   call_api<AppliedTick>(0, EndMatchRequest{"m"});

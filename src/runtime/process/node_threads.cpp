@@ -1,5 +1,6 @@
 #include "runtime/process/node_threads.h"
 
+#include "common/error.h"
 #include "runtime/network/xdp/xdp_channel.h"
 
 namespace tickwire {
