@@ -19,6 +19,8 @@ void add_fleet_commands(CommandLine& command_line);
 void add_match_api_commands(CommandLine& command_line);
 void add_key_commands(CommandLine& command_line);
 void add_doctor_commands(CommandLine& command_line);
+void add_store_commands(CommandLine& command_line);
+void add_migrate_commands(CommandLine& command_line);
 // `match export` and `journal list`.
 void add_journal_commands(CommandLine& command_line);
 void add_replay_commands(CommandLine& command_line);

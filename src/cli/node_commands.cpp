@@ -1,7 +1,9 @@
 #include "cli/commands.h"
 #include "cli/node_options.h"
 #include "common/error.h"
+#include "migration/old_data_directory.h"
 #include "runtime/process/node_process.h"
+#include "runtime/system/logger.h"
 #include "transport/gcm_cipher.h"
 
 namespace tickwire {
@@ -14,6 +16,15 @@ Result<NodeOutcome> run_node_command(const NodeOptions& options, const NodeConfi
   TICKWIRE_RETURN_IF_ERROR(config);
   if (hook) {
     TICKWIRE_RETURN_IF_ERROR(hook(*config));
+  }
+  const Result<std::optional<MigrationSummary>> migration = upgrade_data_directory(*config);
+  TICKWIRE_RETURN_IF_ERROR(migration);
+  if (const std::optional<MigrationSummary>& summary = *migration) {
+    Logger(config->name)
+        .log(LogLevel::kWarning, "journal_migrated",
+             {{"result_count", summary->result_count},
+              {"incomplete_results", summary->incomplete_results},
+              {"warnings", summary->warnings}});
   }
   return run_node(std::move(*config), game);
 }

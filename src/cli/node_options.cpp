@@ -18,13 +18,16 @@ const char* get_type_name(SettingType type) {
 
 }  // namespace
 
-void NodeOptions::add_to_command(CLI::App& command) {
+void NodeOptions::add_settings(CLI::App& command, std::string_view key_prefix) {
   command
       .add_option("--config", config_file_,
-                  "A TOML file of these settings, in which --client-bind is the key client.bind; "
+                  "A TOML file of these settings, in which --store-url is the key store.url; "
                   "flags override it")
       ->type_name("FILE");
   for (const NodeSetting& setting : get_node_settings()) {
+    if (!setting.key.starts_with(key_prefix)) {
+      continue;
+    }
     if (setting.type == SettingType::kBoolean) {
       const auto store = [this, &setting](std::int64_t count) {
         flag_values_[setting.key] = count > 0 ? "true" : "false";
@@ -40,6 +43,10 @@ void NodeOptions::add_to_command(CLI::App& command) {
           ->take_last();
     }
   }
+}
+
+void NodeOptions::add_to_command(CLI::App& command) {
+  add_settings(command, "");
   for (const char* name : {"endpoints", "key-prefix", "request-timeout-ms", "record-retention-s",
                            "ca-file", "certificate-file", "key-file"}) {
     command.add_option(std::string("--etcd-") + name)->group("")->check([](const std::string&) {
@@ -50,6 +57,10 @@ void NodeOptions::add_to_command(CLI::App& command) {
 
 Result<NodeConfig> NodeOptions::load_config() const {
   return load_node_config(config_file_, flag_values_);
+}
+
+Result<StoreOptions> NodeOptions::load_store_options() const {
+  return tickwire::load_store_options(config_file_, flag_values_);
 }
 
 }  // namespace tickwire

@@ -12,7 +12,13 @@ class NodeOptions {
   void add_to_command(CLI::App& command);
   [[nodiscard]] Result<NodeConfig> load_config() const;
 
+  // The same for a command that needs only the settings store.*.
+  void add_store_options(CLI::App& command) { add_settings(command, "store."); }
+  [[nodiscard]] Result<StoreOptions> load_store_options() const;
+
  private:
+  void add_settings(CLI::App& command, std::string_view key_prefix);
+
   std::string config_file_;
   std::map<std::string, std::string> flag_values_;
 };

@@ -9,6 +9,8 @@ void add_production_commands(CommandLine& command_line, NodeConfigHook hook) {
   add_match_api_commands(command_line);
   add_key_commands(command_line);
   add_doctor_commands(command_line);
+  add_store_commands(command_line);
+  add_migrate_commands(command_line);
   add_journal_commands(command_line);
   add_replay_commands(command_line);
   add_bandwidth_commands(command_line);

@@ -52,6 +52,15 @@ void MemoryStore::restore_backup(const Bytes& backup) { connection_->deserialize
 
 void MemoryStore::clear() { restore_backup(empty_backup_); }
 
+void MemoryStore::delete_match(const std::string& match_id) {
+  SqlTransaction transaction(*connection_);
+  for (const std::string table : {"matches", "unfinished_matches", "uploads", "event_pages"}) {
+    transaction.execute("DELETE FROM tickwire_" + table + " WHERE match_id = $1", match_id);
+  }
+  const Status status = transaction.commit();
+  check(status.is_ok(), status.get_message());
+}
+
 void MemoryStore::set_full(bool is_full) { is_full_ = is_full; }
 
 }  // namespace tickwire

@@ -28,6 +28,8 @@ class MemoryStore {
   void restore_backup(const Bytes& backup);
   // Replaces the database with an initialized, empty one.
   void clear();
+  // Deletes every row of `match_id`, as an operator's mistake would.
+  void delete_match(const std::string& match_id);
   // While the database is full, a request that inserts or updates a row fails with kUnavailable.
   void set_full(bool is_full);
 

@@ -223,7 +223,7 @@ struct PruneProgress {
 struct StorePrune {
   using Response = PruneProgress;
   Duration min_age{};
-  std::size_t limit = 500;
+  std::size_t limit = 100;
 };
 
 struct StoreState {

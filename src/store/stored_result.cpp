@@ -17,13 +17,15 @@ EventSequence count_saved_events(std::span<const ResultCopy> copies, Term max_te
 }
 
 // Returns the events of `source` that are provably in the log of `best`.
-EventRange get_shared_events(std::span<const ResultCopy> copies, const ResultCopy& source,
-                             const ResultCopy& best) {
+SequenceInterval get_shared_events(std::span<const ResultCopy> copies, const ResultCopy& source,
+                                   const ResultCopy& best) {
   const Term term = source.position.term;
   EventSequence shared_count =
       term == best.position.term ? best.event_count : count_saved_events(copies, term);
   for (const ResultCopy& copy : copies) {
-    if (!copy.is_lost && copy.history_term != 0 && term >= copy.history_term) {
+    if (!copy.is_lost && copy.history_term != 0 &&
+        (copy.history_term < copy.position.term || copy.position.term == best.position.term) &&
+        term >= copy.history_term) {
       shared_count = std::max(shared_count, copy.events.first - 1);
     }
   }
@@ -35,7 +37,7 @@ void select_sources(std::span<const ResultCopy> copies, const ResultCopy& best,
                     MergedCopies& merged) {
   std::vector<EventSource> candidates;
   for (std::size_t index = 0; index < copies.size(); ++index) {
-    const EventRange events = get_shared_events(copies, copies[index], best);
+    const SequenceInterval events = get_shared_events(copies, copies[index], best);
     if (!copies[index].is_lost && !events.is_empty()) {
       candidates.push_back({events, index});
     }

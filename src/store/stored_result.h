@@ -11,14 +11,14 @@
 namespace tickwire {
 
 // The events from `first` up to, but not including, `end`.
-struct EventRange {
+struct SequenceInterval {
   EventSequence first = 1;
   EventSequence end = 1;
 
   [[nodiscard]] bool is_empty() const { return first >= end; }
 
   TICKWIRE_FIELDS(first, end)
-  bool operator==(const EventRange&) const = default;
+  bool operator==(const SequenceInterval&) const = default;
 };
 
 // What one stopped replica holds of a match. A file with damaged pages is one copy for each run of
@@ -33,9 +33,9 @@ struct ResultCopy {
   std::string result;
   EventSequence event_count = 0;        // Through `position`, including those that the copy lacks.
   EventSequence saved_event_count = 0;  // Through `saved_tick`. A lower bound is safe.
-  // The term of the saved event before `events`, or 0 if unknown, as after a damaged page.
+  // The term of the saved event before `events`, or 0 or `position.term` if unknown.
   Term history_term = 0;
-  EventRange events;  // Those that the node can upload.
+  SequenceInterval events;  // Those that the node can upload.
 
   TICKWIRE_FIELDS(replica_id, is_lost, position, saved_tick, is_over, result, event_count,
                   saved_event_count, history_term, events)
@@ -50,7 +50,7 @@ struct StoredResult {
   Tick last_tick = 0;
   Tick saved_tick = 0;
   EventSequence event_count = 0;
-  std::vector<EventRange> missing_events;  // Ascending. No uploaded copy has these.
+  std::vector<SequenceInterval> missing_events;  // Ascending. No uploaded copy has these.
   // The nodes of the record's replicas that have not uploaded, and of those that have reported a
   // loss. Both are empty unless `may_lack_events`.
   std::vector<std::string> missing_nodes;
@@ -62,7 +62,7 @@ struct StoredResult {
 
 // A run of the result's events, and the index of the copy that supplies it.
 struct EventSource {
-  EventRange events;
+  SequenceInterval events;
   std::size_t copy_index = 0;
 };
 

@@ -171,10 +171,8 @@ Status complete_store_options(NodeConfig& config) {
   return {};
 }
 
-}  // namespace
-
-Result<NodeConfig> load_node_config(const std::filesystem::path& config_file,
-                                    const std::map<std::string, std::string>& flag_values) {
+Result<NodeConfig> apply_settings(const std::filesystem::path& config_file,
+                                  const std::map<std::string, std::string>& flag_values) {
   NodeConfig config{.name = get_host_name(), .machine = get_host_name()};
   for (const NodeSetting& setting : get_node_settings()) {
     if (!setting.default_text.empty()) {
@@ -192,6 +190,26 @@ Result<NodeConfig> load_node_config(const std::filesystem::path& config_file,
       return make_config_error("{} {}", setting.get_flag(), status.get_message());
     }
   }
+  return config;
+}
+
+}  // namespace
+
+Result<StoreOptions> load_store_options(const std::filesystem::path& config_file,
+                                        const std::map<std::string, std::string>& flag_values) {
+  const Result<NodeConfig> config = apply_settings(config_file, flag_values);
+  TICKWIRE_RETURN_IF_ERROR(config);
+  if (config->store.url.empty()) {
+    return make_config_error("store.url is required; pass --store-url URL or --config FILE");
+  }
+  return config->store;
+}
+
+Result<NodeConfig> load_node_config(const std::filesystem::path& config_file,
+                                    const std::map<std::string, std::string>& flag_values) {
+  Result<NodeConfig> applied_config = apply_settings(config_file, flag_values);
+  TICKWIRE_RETURN_IF_ERROR(applied_config);
+  NodeConfig config = *std::move(applied_config);
   // Only whole segments expire.
   config.journal.segment_bytes =
       std::min(config.journal.segment_bytes, config.journal.quota_bytes / 8);

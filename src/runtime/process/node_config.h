@@ -80,6 +80,10 @@ inline constexpr std::string_view kEtcdSettingError =
 Result<NodeConfig> load_node_config(const std::filesystem::path& config_file,
                                     const std::map<std::string, std::string>& flag_values);
 
+// The same, but requires only the settings store.*.
+Result<StoreOptions> load_store_options(const std::filesystem::path& config_file,
+                                        const std::map<std::string, std::string>& flag_values);
+
 inline std::filesystem::path get_journal_directory(const std::filesystem::path& data_directory) {
   return data_directory / "journal";
 }

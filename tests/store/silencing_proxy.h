@@ -1,15 +1,13 @@
+#pragma once
+
 #include <poll.h>
 
 #include <list>
 
-#include "local_cluster/local_certificates.h"
-#include "local_cluster/local_etcd.h"
-#include "runtime/etcd/etcd_protocol.h"
 #include "runtime/network/udp_socket.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {
-namespace {
 
 // Forwards TCP connections. It reads and discards the bytes of those that it has silenced.
 class SilencingProxy {
@@ -24,9 +22,7 @@ class SilencingProxy {
   }
 
   void silence_connections() { silent_count_ = connection_count.load(); }
-  [[nodiscard]] std::string get_url() const {
-    return "https://" + to_string(address_.to_address());
-  }
+  [[nodiscard]] Address get_address() const { return address_.to_address(); }
 
   std::atomic<int> connection_count = 0;
   std::atomic<int> closed_count = 0;
@@ -71,28 +67,4 @@ class SilencingProxy {
   std::jthread thread_;
 };
 
-using SilentEtcdConnectionTest = DirectoryTest;
-
-TEST_F(SilentEtcdConnectionTest, IsReplacedAndClosed) {
-  ASSERT_TRUE(create_local_certificate(get_path(), "ca", "").is_ok());
-  ASSERT_TRUE(create_local_certificate(get_path(), "etcd", "ca").is_ok());
-  const TlsClientOptions tls = get_local_tls_files(get_path(), "ca", "etcd");
-  const auto etcd = *LocalEtcd::start({.directory = get_path(), .tls = tls});
-  SilencingProxy proxy(
-      *parse_address(etcd->get_endpoints()[0].substr(std::string_view("https://").size())));
-  HttpClient client(tls, ConnectionPolicy::kLowLatency);
-  for (int index = 0; index < 3; ++index) {
-    ASSERT_TRUE(fetch_etcd_status(client, proxy.get_url(), kTestTimeout).is_ok());
-  }
-  ASSERT_EQ(proxy.connection_count, 1);
-
-  proxy.silence_connections();
-  EXPECT_FALSE(
-      fetch_etcd_status(client, proxy.get_url(), ConnectionPools::kMinSilenceTimeout + 100ms)
-          .is_ok());
-  EXPECT_TRUE(wait_until([&] { return fetch_etcd_status(client, proxy.get_url(), 3s).is_ok(); }));
-  EXPECT_TRUE(wait_until([&] { return proxy.closed_count > 0; }));
-}
-
-}  // namespace
 }  // namespace tickwire::test

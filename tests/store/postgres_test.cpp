@@ -1,0 +1,296 @@
+// StoreClient against real PostgreSQL servers that fail.
+#include <csignal>
+#include <future>
+#include <regex>
+
+#include "local_cluster/local_certificates.h"
+#include "local_cluster/local_postgres.h"
+#include "runtime/process/diagnostics.h"
+#include "runtime/sql/postgres_connection.h"
+#include "store/silencing_proxy.h"
+#include "store/store_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr const char* kWaitingCommits = " FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+
+class PostgresTest : public StoreTest {
+ protected:
+  void start_store(LocalPostgresOptions server_options = {}) {
+    server_options.directory = get_path();
+    postgres = *LocalPostgres::start(server_options);
+    options = {.url = postgres->get_url(),
+               .requires_synchronous_standby = server_options.member_count > 1};
+    ASSERT_EQ(initialize_store(options).get_message(), "");
+    client = std::make_unique<StoreClient>(options);
+  }
+
+  void start_store_with_tls() {
+    ASSERT_TRUE(create_local_certificate(get_path(), "ca", "").is_ok());
+    ASSERT_TRUE(create_local_certificate(get_path(), "store", "ca").is_ok());
+    start_store({.tls = get_local_tls_files(get_path(), "ca", "store")});
+  }
+
+  // Repeats the request while the store is unavailable, as a node does.
+  Result<StoreResponse> execute(const StoreRequest& request) override {
+    Result<StoreResponse> response = StoreResponse();
+    std::ignore = wait_until([&] {
+      response = client->execute(request);
+      return response.get_status().get_code() != StatusCode::kUnavailable;
+    });
+    return response;
+  }
+
+  // Makes one attempt on a new connection. Returns "" for success.
+  static std::string get_error(const StoreOptions& store,
+                               const StoreRequest& request = StoreGetState()) {
+    return execute_store_request(store, request).get_status().get_message();
+  }
+
+  [[nodiscard]] StoreOptions replace_in_url(const std::string& pattern,
+                                            const std::string& text) const {
+    StoreOptions changed = options;
+    changed.url = std::regex_replace(options.url, std::regex(pattern), text);
+    return changed;
+  }
+
+  std::string query_first_member(const std::string& sql) { return *postgres->query_member(0, sql); }
+
+  void signal_standbys(int signal_number) {
+    postgres->signal_member(1, signal_number);
+    postgres->signal_member(2, signal_number);
+  }
+
+  Severity get_severity(const std::string& check) {
+    const std::vector<Finding> findings = diagnose_store(options);
+    return findings.at(std::ranges::find(findings, check, &Finding::check) - findings.begin())
+        .severity;
+  }
+
+  std::unique_ptr<LocalPostgres> postgres;
+  StoreOptions options;
+  std::unique_ptr<StoreClient> client;
+};
+
+TEST_F(PostgresTest, VisibleButUnreplicatedCommitConfirmsNothing) {
+  start_store({.member_count = 3,
+               .promotes_automatically = false,
+               .settings = {"synchronous_commit = local", "client_min_messages = error"}});
+  signal_standbys(SIGKILL);
+  StoreOptions primary = options;
+  primary.url = postgres->get_member_url(0);
+  const StoreRegisterMatch registration{"m", 1, running};
+  auto error = std::async([&] { return get_error(primary, registration); });
+  ASSERT_TRUE(wait_until([&] {
+    return query_first_member(std::string("SELECT pg_cancel_backend(pid)") + kWaitingCommits) ==
+           "t";
+  }));
+  EXPECT_THAT(error.get(), HasSubstr("a commit may be unreplicated"));
+  ASSERT_EQ(query_first_member("SELECT match_id FROM tickwire_matches"), "m");
+
+  EXPECT_THAT(get_error(primary, registration), HasSubstr("no answer"));
+  ASSERT_TRUE(postgres->restart_member(0).is_ok());
+  ASSERT_EQ(query_first_member("SELECT match_id FROM tickwire_matches"), "m");
+  EXPECT_THAT(get_error(primary, StoreGetMatch{"m"}), HasSubstr("no answer"));
+  EXPECT_THAT(get_error(primary, StoreReportMatches{{{"m", 1, running}}}), HasSubstr("no answer"));
+
+  postgres->signal_member(0, SIGKILL);
+  ASSERT_TRUE(postgres->restart_member(1).is_ok() && postgres->restart_member(2).is_ok());
+  ASSERT_EQ(postgres->promote_standby().get_message(), "");
+  EXPECT_FALSE(call(StoreGetMatch{"m"}).match);
+}
+
+TEST_F(PostgresTest, DeposedPrimaryDeniesNoMatchAndIsLeft) {
+  start_store({.member_count = 3, .promotes_automatically = false});
+  for (int count = 0; count < 10; ++count) {
+    call(StoreGetState());
+  }
+  ASSERT_EQ(postgres->promote_standby().get_message(), "");
+  StoreOptions member = options;
+  member.url = postgres->get_member_url(*postgres->find_leader());
+  ASSERT_TRUE(
+      wait_until([&] { return get_error(member, StoreRegisterMatch{"m", 1, running}).empty(); }));
+  ASSERT_EQ(query_first_member("SELECT count(*) FROM tickwire_matches"), "0");
+  ASSERT_EQ(query_first_member("SELECT pg_is_in_recovery()"), "f");
+
+  member.url = postgres->get_member_url(0);
+  EXPECT_THAT(get_error(member, StoreGetMatch{"m"}), HasSubstr("no answer"));
+  EXPECT_EQ(get_match().record, running);
+  EXPECT_EQ(call(StoreRegisterMatch{"m", 1, make_record(MatchPhase::kRunning, 8)}).record, running);
+}
+
+TEST_F(PostgresTest, ConfirmedWritesOutliveAPausedAndAKilledPrimary) {
+  start_store({.member_count = 3});
+  std::atomic<int> match_count = 0;
+  std::jthread writer([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++match_count) {
+      upload_copy(ended, make_final_copy(1, 4), std::to_string(match_count));
+      if (match_count % 2 == 0) {
+        call(StoreAcknowledge{std::to_string(match_count)});
+      }
+    }
+  });
+  const auto wait_for_writes = [&] {
+    return wait_until([&, target = match_count + 20] { return match_count >= target; });
+  };
+  for (const int signal_number : {SIGSTOP, SIGKILL}) {
+    ASSERT_TRUE(wait_for_writes());
+    const std::size_t primary_index = *postgres->find_leader();
+    postgres->signal_member(primary_index, signal_number);
+    ASSERT_TRUE(wait_for_writes());
+    ASSERT_EQ(postgres->restart_member(primary_index).get_message(), "");
+  }
+  writer = {};
+  for (int index = 0; index < match_count; ++index) {
+    EXPECT_EQ(get_match(std::to_string(index)).is_acknowledged, index % 2 == 0);
+    EXPECT_EQ(read_payloads({std::to_string(index)}).size(), index % 2 * 4);
+  }
+}
+
+TEST_F(PostgresTest, ExactlyOneOfManyConcurrentRegistrationsWins) {
+  start_store();
+  std::vector<std::future<std::vector<Incarnation>>> owner_lists;
+  for (Incarnation incarnation = 1; incarnation <= 8; ++incarnation) {
+    owner_lists.push_back(std::async(std::launch::async, [this, incarnation] {
+      StoreClient own_client(options);
+      std::vector<Incarnation> owners;
+      while (owners.size() < 100) {
+        const auto owner = own_client.execute(StoreRegisterMatch{
+            std::to_string(owners.size()), 1, make_record(MatchPhase::kRunning, incarnation)});
+        owners.push_back(std::get<StoredMatch>(*owner).record.incarnation);
+      }
+      return owners;
+    }));
+  }
+  const std::vector<Incarnation> expected = owner_lists.front().get();
+  for (auto& owners : std::span(owner_lists).subspan(1)) {
+    EXPECT_EQ(owners.get(), expected);
+  }
+}
+
+TEST_F(PostgresTest, LockOfAPausedNodeIsReleased) {
+  start_store();
+  const auto paused_node = *PostgresConnection::connect(parse_postgres_url(options.url)->front());
+  ASSERT_TRUE(paused_node->begin_transaction().is_ok());
+  ASSERT_TRUE(paused_node->query_text("SELECT tickwire_lock('m')").is_ok());
+  EXPECT_EQ(get_code(StoreRegisterMatch{"m", 1, running}), StatusCode::kOk);
+  EXPECT_FALSE(paused_node->query_text("COMMIT").is_ok());
+}
+
+TEST_F(PostgresTest, BurstUsesAtMostTwoConnections) {
+  start_store();
+  std::atomic<int> response_count = 0;
+  for (int count = 0; count < 50; ++count) {
+    client->submit(StoreGetState(), [&](const auto& /*response*/) { ++response_count; });
+  }
+  ASSERT_TRUE(wait_until([&] { return response_count == 50; }));
+  EXPECT_LE(std::stoi(query_first_member("SELECT count(*) - 1 FROM pg_stat_activity "
+                                         "WHERE backend_type = 'client backend'")),
+            2);
+}
+
+TEST_F(PostgresTest, SynchronousStandbyIsRequiredInEachTransaction) {
+  start_store({.member_count = 3, .promotes_automatically = false});
+  EXPECT_TRUE(wait_until([&] { return get_severity("store_replication") == Severity::kOk; }));
+  postgres->signal_member(1, SIGKILL);
+  EXPECT_EQ(get_code(StoreGetState()), StatusCode::kOk);
+  EXPECT_TRUE(wait_until([&] { return get_severity("store_replication") == Severity::kWarning; }));
+
+  query_first_member("ALTER SYSTEM SET synchronous_standby_names = ''");
+  query_first_member("SELECT pg_reload_conf()");
+  EXPECT_TRUE(wait_until([&] { return !client->execute(StoreGetState()).is_ok(); }));
+  EXPECT_THAT(get_error(options), HasSubstr("store.require_synchronous_standby"));
+  EXPECT_EQ(get_severity("store_replication"), Severity::kError);
+  options.requires_synchronous_standby = false;
+  EXPECT_EQ(get_error(options), "");
+  EXPECT_EQ(get_severity("store_tls"), Severity::kWarning);
+}
+
+TEST_F(PostgresTest, WrongDatabaseIsRefused) {
+  start_store();
+  call(StoreRegisterMatch{"m", 1, running});
+  EXPECT_TRUE(initialize_store(options).is_ok());
+  EXPECT_EQ(get_match().record, running);
+
+  StoreOptions other = options;
+  other.cluster_name = "other";
+  EXPECT_THAT(get_error(other), HasSubstr(R"(belongs to cluster "tickwire")"));
+  EXPECT_THAT(initialize_store(other).get_message(), HasSubstr("belongs to cluster"));
+  EXPECT_THAT(get_error(replace_in_url("/postgres\\?", "/template1?")),
+              HasSubstr("tickwire store init"));
+  query_first_member("UPDATE tickwire_cluster SET schema_version = 2");
+  EXPECT_THAT(get_error(options), HasSubstr("schema version 2"));
+  EXPECT_EQ(get_severity("store"), Severity::kError);
+}
+
+TEST_F(PostgresTest, DamagedRowsGiveDataLoss) {
+  start_store();
+  upload_copy(ended, make_final_copy(1, 6));
+  query_first_member("DELETE FROM tickwire_event_pages WHERE first_event = 3");
+  EXPECT_EQ(get_code(StoreReadEvents{"m"}), StatusCode::kDataLoss);
+  query_first_member("UPDATE tickwire_matches SET record = 'x'");
+  EXPECT_EQ(get_code(StoreGetMatch{"m"}), StatusCode::kDataLoss);
+}
+
+TEST_F(PostgresTest, TlsVerifiesTheServerByDefault) {
+  start_store_with_tls();
+  EXPECT_EQ(get_severity("store_tls"), Severity::kOk);
+  ASSERT_TRUE(create_local_certificate(get_path(), "other", "").is_ok());
+  EXPECT_THAT(get_error(replace_in_url("ca\\.pem", "other.pem")),
+              HasSubstr("certificate verify failed"));
+  StoreOptions other_name = replace_in_url("@127.0.0.1", "@other.invalid");
+  other_name.url += "&hostaddr=127.0.0.1";
+  EXPECT_THAT(get_error(other_name), HasSubstr("does not match host name"));
+  EXPECT_EQ(get_error(replace_in_url("@127.0.0.1", "@localhost")), "");
+}
+
+TEST_F(PostgresTest, ServerWithoutTlsIsRefusedByDefault) {
+  start_store();
+  EXPECT_THAT(get_error(replace_in_url("\\?.*", "")), HasSubstr("SSL was required"));
+}
+
+TEST_F(PostgresTest, PasswordFileOverridesTheUrlAndNoErrorHasAPassword) {
+  start_store();
+  const std::string password = parse_postgres_url(options.url)->front().at("password");
+  StoreOptions other = replace_in_url(password, "s3cret");
+  EXPECT_THAT(get_error(other),
+              AllOf(HasSubstr("authentication failed"), Not(HasSubstr("s3cret"))));
+  other.password_file = get_path() / "password";
+  EXPECT_THAT(get_error(other), HasSubstr("store.password_file"));
+  write_file("password", "\n");
+  EXPECT_THAT(get_error(other), HasSubstr("is empty"));
+  write_file("password", password + "\n");
+  EXPECT_EQ(get_error(other), "");
+}
+
+TEST_F(PostgresTest, SilentConnectionIsReplacedAndClosed) {
+  start_store_with_tls();
+  const std::string server = describe_postgres_server(parse_postgres_url(options.url)->front());
+  SilencingProxy proxy(*parse_address(server));
+  client = std::make_unique<StoreClient>(replace_in_url(server, to_string(proxy.get_address())));
+  ASSERT_TRUE(wait_until([&] {
+    client->submit(StoreGetState(), [](const auto& /*response*/) {});
+    return client->execute(StoreGetState()).is_ok() && proxy.connection_count == 2;
+  }));
+  proxy.silence_connections();
+  EXPECT_EQ(get_code(StoreGetState()), StatusCode::kOk);
+  EXPECT_GT(proxy.connection_count, 2);
+  EXPECT_TRUE(wait_until([&] { return proxy.closed_count > 0; }));
+}
+
+TEST_F(PostgresTest, DestructorAbandonsARequestInProgress) {
+  start_store({.member_count = 3, .promotes_automatically = false});
+  signal_standbys(SIGSTOP);
+  client->submit(StoreGetState(), [](const auto& response) { EXPECT_FALSE(response.is_ok()); });
+  const std::string count_waiting_commits = std::string("SELECT count(*)") + kWaitingCommits;
+  ASSERT_TRUE(wait_until([&] { return query_first_member(count_waiting_commits) == "1"; }));
+  client.reset();
+  EXPECT_EQ(query_first_member(count_waiting_commits), "1");
+}
+
+}  // namespace
+}  // namespace tickwire::test

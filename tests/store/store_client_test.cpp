@@ -1,0 +1,128 @@
+#include "runtime/sql/store_client.h"
+
+#include <future>
+
+#include "local_cluster/port_reservation.h"
+#include "runtime/process/fault_injector.h"
+#include "store/memory_store.h"
+#include "store/store_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+TEST(StoreUrlTest, InvalidUrlIsRefusedWithoutQuotingItsPassword) {
+  for (const char* const url :
+       {"", "sqlite:", "sqlite::memory:", "mysql://user:s3cret@host", "host=db password=s3cret",
+        "postgresql://user:s3cret/1@host/db", "postgresql://user:1@s3cret@host/db",
+        "postgresql://user:s3cret%zz@host/db", "postgresql://user:s3cret@host:0/db",
+        "postgresql://user:s3cret@/db", "postgresql://user:s3cret@host/db?unknown=1"}) {
+    const Status status = validate_store_url(url);
+    EXPECT_EQ(status.get_code(), StatusCode::kInvalidArgument) << url;
+    EXPECT_THAT(status.get_message() + describe_store_url(url), Not(HasSubstr("s3cret")));
+  }
+}
+
+TEST(StoreUrlTest, DescriptionHasOnlyTheServersAndTheDatabase) {
+  EXPECT_EQ(describe_store_url("postgres://user:s3cret@a,[::1]:6000/db?sslpassword=s3cret"),
+            "postgresql://a:5432,[::1]:6000/db");
+}
+
+using StoreClientTest = DirectoryTest;
+
+TEST_F(StoreClientTest, ErrorNamesEachServerThatRefusedTheConnection) {
+  PortReservation ports;
+  const std::uint16_t port = *ports.reserve_ports(2);
+  Status observed_status;
+  StoreClient client({fmt::format("postgresql://127.0.0.1:{},127.0.0.1:{}/db", port, port + 1)},
+                     [&](const Status& status, Duration) { observed_status = status; });
+  EXPECT_EQ(client.execute(StoreGetState()).get_status().get_code(), StatusCode::kUnavailable);
+  EXPECT_THAT(observed_status.get_message(),
+              testing::ContainsRegex(fmt::format("{}.*refused.*{}.*refused", port, port + 1)));
+}
+
+TEST_F(StoreClientTest, ConcurrentClientsInitializeAndShareOneSqliteFile) {
+  for (int round = 0; round < 10; ++round) {
+    const StoreOptions options{"sqlite:" + (get_path() / std::to_string(round)).string()};
+    std::vector<std::future<Result<StoreResponse>>> responses;
+    for (const char* const node : {"a", "b", "c", "d"}) {
+      responses.push_back(std::async(std::launch::async, execute_store_request, options,
+                                     StoreHeartbeat{node, 1, {}}));
+    }
+    for (auto& response : responses) {
+      EXPECT_EQ(response.get().get_status().get_message(), "");
+    }
+    EXPECT_EQ(std::get<StoredNodes>(*execute_store_request(options, StoreListNodes())).nodes.size(),
+              4);
+  }
+}
+
+class FixedFaults final : public FaultInjector {
+ public:
+  explicit FixedFaults(const NodeConditions& conditions) : conditions_(conditions) {}
+
+  [[nodiscard]] NodeConditions load() const override { return conditions_; }
+  FileResult create_faulty_file(const std::string& /*path*/,
+                                const std::function<FileResult()>& create_file) const override {
+    return create_file();
+  }
+  [[nodiscard]] std::unique_ptr<PeerInputFilter> create_peer_input_filter(
+      std::uint64_t /*seed*/) const override {
+    return nullptr;
+  }
+
+ private:
+  NodeConditions conditions_;
+};
+
+TEST_F(StoreClientTest, InjectedFaultsDropTheRequestOrOnlyItsResponse) {
+  const StoreOptions options{"sqlite:" + (get_path() / "store").string()};
+  const auto is_stored_despite = [&](const NodeConditions& conditions) {
+    const FixedFaults faults(conditions);
+    EXPECT_FALSE(StoreClient(options, {}, &faults).execute(StoreHeartbeat{"node", 1, {}}).is_ok());
+    return !std::get<StoredNodes>(*execute_store_request(options, StoreListNodes())).nodes.empty();
+  };
+  EXPECT_FALSE(is_stored_despite({.blocks_store = true}));
+  EXPECT_FALSE(is_stored_despite({.blocks_cluster_output = true}));
+  EXPECT_TRUE(is_stored_despite({.blocks_cluster_input = true}));
+}
+
+TEST(MemoryStoreTest, RestoresBackupsAndRefusesWritesWhileFull) {
+  MemoryStore store([] { return WallTime(1h); });
+  const auto register_match = [&](const char* match_id) {
+    return store.execute(StoreRegisterMatch{match_id, 1, make_record()}).get_status().get_code();
+  };
+  const auto count_matches = [&] { return store.execute(StoreListMatches())->matches.size(); };
+  register_match("a");
+  const Bytes backup = store.create_backup();
+  register_match("b");
+  store.set_full(true);
+  EXPECT_EQ(register_match("c"), StatusCode::kUnavailable);
+  EXPECT_EQ(count_matches(), 2);
+  store.set_full(false);
+  store.restore_backup(backup);
+  EXPECT_EQ(count_matches(), 1);
+  EXPECT_EQ(register_match("c"), StatusCode::kOk);
+  store.delete_match("a");
+  EXPECT_EQ(count_matches(), 1);
+  store.clear();
+  EXPECT_EQ(count_matches(), 0);
+}
+
+// A change of these bytes requires a new kStoreSchemaVersion.
+TEST(StoreFormatTest, SerializedValuesAreThoseOfSchemaVersion1) {
+  const auto format_bytes = [](const Bytes& bytes) {
+    return fmt::format("{:02x}", fmt::join(bytes, ""));
+  };
+  MatchConfig record = make_record(MatchPhase::kEnded);
+  record.standbys.clear();
+  EXPECT_EQ(format_bytes(serialize(record)), "GOLD1");
+  EXPECT_EQ(format_bytes(serialize(ResultCopy{1, false, {2, 3}, 4, true, "r", 5, 6, 7, {8, 9}})),
+            "01000203040101720506070809");
+  EXPECT_EQ(format_bytes(make_page({1, 3}).events), "GOLD3");
+}
+
+}  // namespace
+}  // namespace tickwire::test
