@@ -1,273 +1,219 @@
-// Loads three etcd members with the store clients of a fleet, each with its own dispatcher and
-// connections. journal/zone-loss.md has the results. Run it with --help for the options.
+// Loads a local PostgreSQL primary and its synchronous standby with a region's ids, results and
+// pruning, and checks every answer. docs/store.md has the results. Run it with --help for the
+// options.
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
 #include <random>
-#include <thread>
 
 #include "common/histogram.h"
-#include "local_cluster/local_certificates.h"
-#include "local_cluster/local_etcd.h"
-#include "node/services/store_dispatcher.h"
-#include "runtime/etcd/etcd_client.h"
-#include "runtime/http/json_mapping.h"
-#include "runtime/system/system.h"
-#include "support/session_replica.h"
+#include "local_cluster/local_postgres.h"
+#include "match/event_log.h"
+#include "runtime/sql/store_client.h"
 
 namespace tickwire {
 namespace {
 
-using Kind = StoreRequest::Kind;
-
-constexpr std::size_t kMemberCount = 3;
-constexpr std::size_t kRecordBytes = 1200;
-constexpr std::size_t kWorkerRecordBytes = 250;
-constexpr std::size_t kWorkerRecordCount = 400;
-constexpr std::size_t kListLimit = 32;
-constexpr Duration kConnectionTime = 8s;
-constexpr Duration kThroughputTime = 4s;
-constexpr Duration kZoneLossTimeout = 20s;
-// The survivors' failure detectors expire within this time of each other.
-constexpr Duration kDetectionSpread = 50ms;
+// A ten-minute arena match has about as many events and bytes.
+constexpr EventSequence kEventCount = 12'000;
+constexpr EventSequence kPageEventCount = 1'500;
+constexpr std::size_t kPayloadBytes = 18;
 
 struct Options {
-  std::filesystem::path directory = "store_bench_data";
-  std::size_t client_count = 267;
-  int takeover_count = 5;
-  int queue_depth = 0;
-  bool uses_tls = false;
-  EtcdOptions etcd;
+  std::size_t row_count = 5'000'000;
+  int id_rate = 1000;
+  int result_rate = 70;
+  int interval_count = 10;
+  int interval_s = 60;
 };
 
-// One worker of a node. All but its EtcdClient runs on the main thread.
-class Client final : public test::SessionIo {
- public:
-  Client(std::size_t index, const EtcdOptions& options, Scheduler& scheduler)
-      : SessionIo(index + 1),
-        dispatcher_(*this, scheduler, {.member_count = options.endpoints.size()}),
-        etcd_(options) {
-    etcd_.start_probes();
-  }
-
-  void submit_store_attempt(std::uint64_t id, StoreAttempt attempt) override {
-    ++attempt_count;
-    etcd_.submit(std::move(attempt), [this, id](const StoreResponse& response) {
-      tasks_.push([=, this] { dispatcher_.handle_response(id, response); });
-    });
-  }
-
-  // Repeats `request` until it is answered, as a replica does.
-  void execute_request(const StoreRequest& request, const std::function<void()>& callback) {
-    dispatcher_.submit(request, [=, this](const StoreResponse& response, TimePoint) {
-      response.is_answered ? callback() : execute_request(request, callback);
-    });
-  }
-
-  // Bypasses the dispatcher. Sends `request` again after each response, until `end_time`.
-  void repeat_attempt(const std::function<StoreAttempt()>& make_attempt, TimePoint end_time) {
-    etcd_.submit(make_attempt(), [=, this](const StoreResponse& response) {
-      tasks_.push([=, this, is_answered = response.is_answered] {
-        if (read_monotonic_clock() < end_time) {
-          answer_count += is_answered ? 1 : 0;
-          repeat_attempt(make_attempt, end_time);
-        }
-      });
-    });
-  }
-
-  void run_tasks() {
-    for (const std::function<void()>& task : tasks_.take_all()) {
-      task();
-    }
-  }
-
-  std::size_t attempt_count = 0;
-  std::size_t answer_count = 0;
-
- private:
-  StoreDispatcher dispatcher_;
-  Mailbox<std::function<void()>> tasks_;
-  EtcdClient etcd_;
-};
-
-StoreRequest make_write(std::string key, StorePriority priority, std::size_t size = kRecordBytes) {
-  return {.kind = Kind::kCompareAndSwap,
-          .key = std::move(key),
-          .value = std::string(size, 'v'),
-          .priority = priority};
-}
-
-Json summarize_times(const Histogram& times_ms) {
-  return {{"count", times_ms.get_count()},
-          {"p50_ms", times_ms.get_percentile(0.5)},
-          {"max_ms", times_ms.get_max()}};
-}
-
-class Fleet {
- public:
-  explicit Fleet(const Options& options) : options_(options) {
-    const TimePoint ready_time = read_monotonic_clock() + kConnectionTime;
-    for (std::size_t index = 0; index < options.client_count; ++index) {
-      clients_.push_back(std::make_unique<Client>(index, options.etcd, scheduler_));
-      run_until(read_monotonic_clock() + 10ms);
-    }
-    for (std::size_t index = 0; index < kWorkerRecordCount; ++index) {
-      clients_[index % clients_.size()]->execute_request(
-          make_write(fmt::format("worker/{}", index), StorePriority::kMaintenance,
-                     kWorkerRecordBytes),
-          [] {});
-    }
-    run_until(ready_time);
-  }
-
-  Json measure() { return options_.queue_depth > 0 ? measure_throughput() : measure_zone_loss(); }
-
- private:
-  Json measure_throughput() {
-    const TimePoint end_time = read_monotonic_clock() + kThroughputTime;
-    for (const auto& client : clients_) {
-      for (int index = 0; index < options_.queue_depth; ++index) {
-        client->repeat_attempt(
-            [this] {
-              return StoreAttempt{make_write(make_key(), {}), key_count_ % kMemberCount, 2s};
-            },
-            end_time);
-      }
-    }
-    run_until(end_time);
-    return {{"writes_per_s", sum_counts(&Client::answer_count) / to_seconds(kThroughputTime)}};
-  }
-
-  // For each match that it takes over, a worker has also lost a standby of two of its own.
-  Json measure_zone_loss() {
-    const double earlier_attempt_count = sum_counts(&Client::attempt_count);
-    start_time_ = read_monotonic_clock();
-    Random random(1);
-    for (const auto& client : clients_) {
-      const Duration delay = from_seconds(random.draw_real(0, to_seconds(kDetectionSpread)));
-      scheduler_.run_at(start_time_ + delay, [this, &client = *client] { lose_zone(client); });
-    }
-    const std::size_t match_count = 3 * clients_.size() * options_.takeover_count;
-    run_until(start_time_ + kZoneLossTimeout,
-              [&] { return repair_times_ms_.get_count() == match_count; });
-    return {{"takeovers", summarize_times(takeover_times_ms_)},
-            {"repairs", summarize_times(repair_times_ms_)},
-            {"attempt_count", sum_counts(&Client::attempt_count) - earlier_attempt_count}};
-  }
-
-  void lose_zone(Client& client) {
-    const auto add_standby = [this, &client] {
-      client.execute_request(make_write(make_key(), StorePriority::kMaintenance),
-                             [this] { record_time(repair_times_ms_); });
-    };
-    const auto take_over = [=, this, &client] {
-      client.execute_request(make_write(make_key(), StorePriority::kFailover), [=, this] {
-        record_time(takeover_times_ms_);
-        add_standby();
-      });
-    };
-    for (int index = 0; index < options_.takeover_count; ++index) {
-      client.execute_request({.key = make_key(), .priority = StorePriority::kFailover}, take_over);
-    }
-    for (int index = 0; index < 2 * options_.takeover_count; ++index) {
-      client.execute_request(make_write(make_key(), StorePriority::kMembership), add_standby);
-    }
-    client.execute_request(
-        {.kind = Kind::kList, .key = "worker/", .range_end = "worker0", .limit = kListLimit},
-        [] {});
-  }
-
-  void run_until(TimePoint end_time, const std::function<bool()>& is_done = {}) {
-    for (TimePoint now; (now = read_monotonic_clock()) < end_time && !(is_done && is_done());) {
-      scheduler_.set_now(now);
-      for (const auto& client : clients_) {
-        client->run_tasks();
-      }
-      while (scheduler_.get_next_deadline() <= now) {
-        scheduler_.run_next_timer();
-      }
-      std::this_thread::sleep_for(200us);
-    }
-  }
-
-  void record_time(Histogram& times_ms) const {
-    times_ms.record(to_milliseconds(read_monotonic_clock() - start_time_));
-  }
-  std::string make_key() { return fmt::format("match/{}", ++key_count_); }
-  [[nodiscard]] double sum_counts(std::size_t Client::* count) const {
-    double sum = 0;
-    for (const auto& client : clients_) {
-      sum += static_cast<double>((*client).*count);
-    }
-    return sum;
-  }
-
-  const Options& options_;
-  Scheduler scheduler_{read_monotonic_clock()};
-  std::size_t key_count_ = 0;
-  TimePoint start_time_;
-  Histogram takeover_times_ms_;
-  Histogram repair_times_ms_;
-  std::vector<std::unique_ptr<Client>> clients_;
-};
-
-std::unique_ptr<LocalEtcd> start_etcd(Options& options) {
-  check(std::filesystem::create_directories(options.directory), "--directory exists already");
-  LocalEtcdOptions etcd_options{.directory = options.directory, .member_count = kMemberCount};
-  if (options.uses_tls) {
-    for (const auto& [name, issuer] : {std::pair("ca", ""), {"etcd", "ca"}, {"client", "ca"}}) {
-      check(create_local_certificate(options.directory, name, issuer).is_ok(),
-            "cannot create a certificate");
-    }
-    etcd_options.tls = get_local_tls_files(options.directory, "ca", "etcd");
-    options.etcd.tls = get_local_tls_files(options.directory, "ca", "client");
-  }
-  std::unique_ptr<LocalEtcd> etcd = *LocalEtcd::start(etcd_options);
-  options.etcd.endpoints = etcd->get_endpoints();
-  return etcd;
-}
-
-void run_benchmark(Options options) {
-  if (!options.etcd.endpoints.empty()) {
-    fmt::print("{}\n", Fleet(options).measure().dump());
-    return;
-  }
-  const std::unique_ptr<LocalEtcd> etcd = start_etcd(options);
-  const auto sum_etcd_usage = [&] {
-    ProcessUsage sum;
-    for (const RestartableProcess& member : etcd->get_members()) {
-      sum.cpu_time += member.get_usage().cpu_time;
-      sum.resident_bytes += member.get_usage().resident_bytes;
-    }
-    return sum;
+MatchConfig make_record(MatchPhase phase) {
+  MatchConfig record;
+  const auto make_voter = [&](int index) {
+    const std::string name = fmt::format("game-node-{:04}", index);
+    const VoterId id = ~VoterId{0} - index;
+    record.first_revisions[id] = 1;
+    return VoterEndpoint{id, {.id = id, .node = name, .machine = name, .zone = "zone-a"}};
   };
-  Fleet fleet(options);
-  const Duration earlier_cpu_time = sum_etcd_usage().cpu_time;
-  Json result = fleet.measure();
-  result["etcd_cpu_s"] = to_seconds(sum_etcd_usage().cpu_time - earlier_cpu_time);
-  result["etcd_rss_mib_per_member"] = (sum_etcd_usage().resident_bytes >> 20) / kMemberCount;
-  fmt::print("{}\n", result.dump());
+  record.incarnation = 1;
+  record.build = "arena-1";
+  record.primary = make_voter(0);
+  record.standbys = {make_voter(1), make_voter(2)};
+  record.witnesses = {make_voter(3), make_voter(4)};
+  record.phase = phase;
+  return record;
 }
+
+// Spreads the ids over the index, as those of the initial rows are.
+std::string make_match_id(char kind, std::uint64_t number) {
+  return fmt::format("{:016x}{}{:015}", (number + 1) * 0x9e3779b97f4a7c15, kind, number);
+}
+
+class Benchmark {
+ public:
+  explicit Benchmark(const Options& options) : options_(options) {
+    std::independent_bits_engine<std::mt19937, 8, unsigned> random(std::random_device{}());
+    for (EventSequence sequence = 1; sequence <= kEventCount; ++sequence) {
+      Bytes payload(kPayloadBytes);
+      std::ranges::generate(payload, [&] { return static_cast<std::byte>(random()); });
+      events_.append({.tick = 3 * sequence, .payload = payload}, {});
+      payloads_.push_back(std::move(payload));
+    }
+    for (EventSequence first = 1; first <= kEventCount; first += kPageEventCount) {
+      pages_.push_back({kPageEventCount, events_.slice(first, first + kPageEventCount).save_all()});
+    }
+  }
+
+  void run_load() {
+    fill_store();
+    const TimePoint start_time = read_monotonic_clock();
+    std::vector<std::jthread> threads;
+    // Operations start on a fixed schedule, and `lag` shows if the store falls behind it.
+    const auto start_threads = [&](int count, double rate, auto operation) {
+      for (int index = 0; index < count; ++index) {
+        threads.emplace_back([=, this](const std::stop_token& stop) {
+          StoreClient client(store_);
+          for (std::uint64_t number = index; !stop.stop_requested(); number += count) {
+            const TimePoint time = start_time + from_seconds(static_cast<double>(number) / rate);
+            std::this_thread::sleep_until(time);
+            record_latency("lag", time);
+            (this->*operation)(client, number);
+          }
+        });
+      }
+    };
+    start_threads(32, options_.id_rate, &Benchmark::register_id);
+    start_threads(16, options_.result_rate, &Benchmark::finish_match);
+    start_threads(
+        1, (options_.id_rate + options_.result_rate) / static_cast<double>(StorePrune().limit),
+        &Benchmark::prune_and_list);
+    for (int interval = 1; interval <= options_.interval_count; ++interval) {
+      const Duration cpu_time = postgres_->get_usage().cpu_time;
+      std::this_thread::sleep_until(start_time + interval * options_.interval_s * 1s);
+      print_interval(interval,
+                     to_seconds(postgres_->get_usage().cpu_time - cpu_time) / options_.interval_s);
+    }
+  }
+
+ private:
+  void fill_store() {
+    const Status status = initialize_store(store_);
+    check(status.is_ok(), status.get_message());
+    query_primary(fmt::format(R"(INSERT INTO tickwire_matches
+        SELECT md5(number::TEXT), 0, 1, 2, 'ended', '\x{:02x}', 1, 1, number
+        FROM generate_series(1, {}) AS number)",
+                              fmt::join(serialize(ended_), ""), options_.row_count));
+    query_primary("VACUUM ANALYZE tickwire_matches");
+    query_primary("CHECKPOINT");
+  }
+
+  std::string query_primary(const std::string& sql) { return *postgres_->query_member(0, sql, 1h); }
+
+  void record_latency(const char* name, TimePoint start_time) {
+    const double latency_ms = to_milliseconds(read_monotonic_clock() - start_time);
+    const std::scoped_lock lock(mutex_);
+    latencies_ms_[name].record(latency_ms);
+  }
+
+  // The latency includes the repeats after kUnavailable.
+  template <class Request>
+  Request::Response call_store(StoreClient& client, const char* name, const Request& request) {
+    for (const TimePoint start_time = read_monotonic_clock();;) {
+      auto response = get_typed_response<Request>(client.execute(request));
+      const bool is_repeated = response.get_status().get_code() == StatusCode::kUnavailable &&
+                               read_monotonic_clock() < start_time + 60s;
+      record_latency(is_repeated ? "unavailable" : name, start_time);
+      if (!is_repeated) {
+        return *std::move(response);
+      }
+      std::this_thread::sleep_for(100ms);
+    }
+  }
+
+  void register_id(StoreClient& client, std::uint64_t number) {
+    const StoreRegisterMatch request{make_match_id('i', number), 1, running_};
+    check(call_store(client, "register", request).record == running_, "an id has another owner");
+  }
+
+  void finish_match(StoreClient& client, std::uint64_t number) {
+    const std::string match_id = make_match_id('r', number);
+    call_store(client, "register", StoreRegisterMatch{match_id, 1, running_});
+    MatchReport report{match_id, 2, ended_};
+    report.copies = {{.replica_id = ended_.primary.id,
+                      .position = {1, 3 * kEventCount},
+                      .saved_tick = 3 * kEventCount,
+                      .is_over = true,
+                      .result = std::string(4096, 'r'),
+                      .event_count = kEventCount,
+                      .events = {1, kEventCount + 1}}};
+    call_store(client, "report", StoreReportMatches{{report}});
+    call_store(client, "upload", StoreUploadCopy{report, 1, pages_});
+    for (const ReplicaEndpoint& standby : ended_.standbys) {
+      report.copies.front().replica_id = standby.id;
+      check(call_store(client, "report", StoreReportMatches{{report}}).front().is_complete,
+            "the store asks a standby for an uploaded result");
+    }
+    const StoredEvents page =
+        call_store(client, "read", StoreReadEvents{match_id, {}, 1, kEventCount});
+    check(page.lookup.result.result == report.copies.front().result &&
+              std::ranges::equal(page.events, payloads_,
+                                 [](const StoredEvent& stored, const Bytes& payload) {
+                                   return stored.event.payload == payload;
+                                 }),
+          "a result differs from its upload");
+    call_store(client, "acknowledge", StoreAcknowledge{match_id});
+  }
+
+  void prune_and_list(StoreClient& client, std::uint64_t number) {
+    call_store(client, "prune", StorePrune{24h});
+    call_store(client, "list", StoreListMatches{make_match_id('l', number)});
+  }
+
+  void print_interval(int interval, double core_count) {
+    fmt::print("after {} s: {:.2f} cores for both servers; {}\n", interval * options_.interval_s,
+               core_count, query_primary(R"(
+        SELECT string_agg(substr(relname, 10) || ' ' || pg_total_relation_size(relid) / 1000000 || ' MB',
+                          ', ' ORDER BY relname) FROM pg_stat_user_tables)"));
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [name, histogram] : std::exchange(latencies_ms_, {})) {
+      fmt::print("  {:<12}{:>6}/s  p50 {:7.1f}  p99 {:7.1f}  max {:7.1f} ms\n", name,
+                 histogram.get_count() / options_.interval_s, histogram.get_percentile(0.5),
+                 histogram.get_percentile(0.99), histogram.get_max());
+    }
+    std::ignore = std::fflush(stdout);
+  }
+
+  Options options_;
+  std::unique_ptr<TemporaryDirectory> directory_ = *TemporaryDirectory::create();
+  std::unique_ptr<LocalPostgres> postgres_ = *LocalPostgres::start(
+      {.directory = directory_->get_path(),
+       .member_count = 2,
+       .settings = {*read_file(TICKWIRE_SOURCE_DIRECTORY "/deploy/postgresql/tickwire.conf"),
+                    "wal_keep_size = 4GB"}});
+  StoreOptions store_{postgres_->get_url()};
+  MatchConfig running_ = make_record(MatchPhase::kRunning);
+  MatchConfig ended_ = make_record(MatchPhase::kEnded);
+  EventLog events_;
+  std::vector<Bytes> payloads_;
+  std::vector<UploadPage> pages_;
+  std::mutex mutex_;
+  std::map<std::string, Histogram> latencies_ms_;
+};
 
 }  // namespace
 }  // namespace tickwire
 
 int main(int argc, char** argv) {
   tickwire::Options options;
-  options.etcd.key_prefix = fmt::format("/store_bench/{}/", std::random_device()());
-  CLI::App app("Sends the requests of a zone's loss to three etcd members that it starts.");
-  app.add_option("--directory", options.directory, "A new directory for etcd's data and logs");
-  app.add_option("--endpoints", options.etcd.endpoints, "Use these members instead")
-      ->delimiter(',');
-  app.add_option("--ca-file", options.etcd.tls.ca_file);
-  app.add_option("--certificate-file", options.etcd.tls.certificate_file);
-  app.add_option("--key-file", options.etcd.tls.key_file);
-  app.add_option("--clients", options.client_count, "Workers that survive")
+  CLI::App command("Loads PostgreSQL with a region's store requests");
+  command.option_defaults()->always_capture_default();
+  command.add_option("--rows", options.row_count, "Acknowledged matches at the start");
+  command.add_option("--ids", options.id_rate, "New ids per second")->check(CLI::PositiveNumber);
+  command.add_option("--results", options.result_rate, "Results per second")
       ->check(CLI::PositiveNumber);
-  app.add_option("--takeovers", options.takeover_count, "Takeovers per worker")
+  command.add_option("--intervals", options.interval_count, "Reports to print");
+  command.add_option("--interval-s", options.interval_s, "Their interval")
       ->check(CLI::PositiveNumber);
-  app.add_option("--queue-depth", options.queue_depth,
-                 "Measure the throughput instead, with this many writes in flight per worker");
-  app.add_flag("--tls", options.uses_tls, "Use https and client certificates");
-  CLI11_PARSE(app, argc, argv);
-  tickwire::run_benchmark(options);
+  CLI11_PARSE(command, argc, argv);
+  tickwire::Benchmark(options).run_load();
 }

@@ -20,6 +20,7 @@ TEST_PACKAGES=(
   git spin
   ethtool iproute2 tayga
   openssl prometheus python3-jsonschema
+  pg-auto-failover-cli postgresql-15-auto-failover procps
   shellcheck
   xauth xdotool xvfb
   g++-mingw-w64-x86-64-posix jq mono-mcs mono-runtime

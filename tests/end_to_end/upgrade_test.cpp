@@ -1,68 +1,16 @@
-// Each directory cluster-VERSION holds what a real cluster of that release had stored when its
-// three nodes were killed, and the answers that its API had given. Never replace them. In
-// cluster-0.3.0, node-2 still has its copy of the acknowledged match.
+// The upgrade from releases with etcd, with the real commands and nodes.
 #include "support/cluster_fixture.h"
+#include "support/release_fixture.h"
 
 namespace tickwire::test {
 namespace {
 
 namespace fs = std::filesystem;
 
-struct Release {
-  const char* name = "";
-  const char* directory = "";
-  const char* ended_match = "";
-  const char* acknowledged_match = "";
-  const char* running_match = "";
-  WallTime fixture_time;  // Shortly after the nodes were killed.
-};
-
-class UpgradeTest : public ClusterTest, public testing::WithParamInterface<Release> {
+class UpgradeTest : public ClusterTest, public testing::WithParamInterface<int> {
  protected:
-  static fs::path get_fixture_path(const std::string& name) {
-    return fs::path(TICKWIRE_SOURCE_DIRECTORY) / "tests/end_to_end" / GetParam().directory / name;
-  }
-  static Json read_fixture(const std::string& name) {
-    return Json::parse(*read_file(get_fixture_path(name)));
-  }
-
-  bool has_file_of(const std::string& match_id) {
-    return std::ranges::any_of(cluster->get_nodes(), [&](const LocalNode& node) {
-      return std::ranges::any_of(
-          fs::directory_iterator(node.journal_directory), [&](const auto& entry) {
-            return entry.path().filename().string().find(match_id) != std::string::npos;
-          });
-    });
-  }
-
-  void call_etcd(const std::string& path, const Json& body) {
-    const HttpReply reply =
-        http.call({.method = "POST",
-                   .url = cluster->get_etcd_endpoints().front() + "/v3/kv/" + path,
-                   .body = body.dump(),
-                   .timeout = kTestTimeout});
-    ASSERT_EQ(reply.status_code, 200) << path;
-  }
-
-  // Records expire, so the nodes' wall clocks start at `fixture_age` after the fixture's time.
-  void start_cluster_on_fixture(Duration fixture_age) {
-    start_cluster({.node_count = 3, .enable_fault_injection = true});
-    const Duration clock_offset = GetParam().fixture_time + fixture_age - read_wall_clock();
-    for (std::size_t index = 0; index < 3; ++index) {
-      const LocalNode& node = cluster->get_nodes()[index];
-      cluster->signal_node(index, SIGKILL);
-      cluster->set_node_conditions(index, {.wall_clock_offset = clock_offset});
-      fs::remove_all(node.data_directory);
-      fs::create_directories(node.journal_directory);
-      fs::copy(get_fixture_path(node.name), node.journal_directory);
-    }
-    call_etcd("deleterange", {{"key", "AA=="}, {"range_end", "AA=="}});
-    for (const Json& entry : read_fixture("etcd.json")) {
-      call_etcd("put", entry);
-    }
-    for (std::size_t index = 0; index < 3; ++index) {
-      ASSERT_TRUE(cluster->restart_node(index).is_ok());
-    }
+  [[nodiscard]] fs::path copy_fixture(const char* kind = "cluster") const {
+    return copy_release_fixture(fmt::format("{}-0.{}.0", kind, GetParam()), get_path());
   }
 
   Json read_match(const std::string& command, const std::string& match_id) {
@@ -74,60 +22,92 @@ class UpgradeTest : public ClusterTest, public testing::WithParamInterface<Relea
     return result.parse_json();
   }
 
-  void expect_stored_results_and_events() {
-    const Release& release = GetParam();
-    EXPECT_EQ(read_match("result", release.ended_match)["result"],
-              read_fixture("ended_result.json")["result"]);
-    EXPECT_EQ(read_match("events", release.ended_match)["events"],
-              read_fixture("ended_events.json")["events"]);
-
-    EXPECT_EQ(read_match("result", release.running_match)["phase"], "aborted");
-    const Json delivered_events = read_fixture("running_events.json")["events"];
-    const Json events = read_match("events", release.running_match)["events"];
-    ASSERT_GE(events.size(), delivered_events.size());
-    EXPECT_TRUE(std::equal(delivered_events.begin(), delivered_events.end(), events.begin()));
+  void expect_answers(const Json& answers) {
+    for (const auto& [match_id, answer] : answers.items()) {
+      const Json result = read_match("result", match_id);
+      const Json expected_result = answer.value("result", Json{{"phase", "aborted"}});
+      for (const auto& [field, value] : expected_result.items()) {
+        EXPECT_EQ(result.at(field), value) << match_id;
+      }
+      const Json events = read_match("events", match_id)["events"];
+      const Json& delivered_events = answer["events"];
+      ASSERT_GE(events.size(), delivered_events.size());
+      EXPECT_TRUE(std::equal(delivered_events.begin(), delivered_events.end(), events.begin()));
+      EXPECT_TRUE(!answer.contains("result") || events == delivered_events);
+    }
   }
 
-  void expect_deletion_after_acknowledgement() {
-    const Release& release = GetParam();
-    EXPECT_THAT(run_api_command(1, {"match", "acknowledge", release.ended_match}), exits_with(0));
-    EXPECT_TRUE(wait_until([&] {
-      return !has_file_of(release.ended_match) && !has_file_of(release.acknowledged_match);
-    }));
+  // Stops node 0, and leaves only a copy of `journal` in its data directory.
+  void install_journal(const fs::path& journal) {
+    const LocalNode& node = cluster->get_nodes()[0];
+    cluster->signal_node(0, SIGKILL);
+    fs::remove_all(node.data_directory);
+    fs::create_directories(node.data_directory);
+    fs::copy(fs::exists(journal / "journal") ? journal / "journal" : journal,
+             node.journal_directory);
   }
 };
 
 TEST_P(UpgradeTest, NodesServeTheResultsAndEventsThatTheReleaseStored) {
-  const Release& release = GetParam();
-  start_cluster_on_fixture(/*fixture_age=*/1h);
+  const fs::path fixture = copy_fixture();
+  const Json answers = read_release_answers(fixture);
+  start_cluster({.node_count = 3});
+  const auto run_store_command = [&](std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), kTestServer);
+    arguments.insert(arguments.end(), {"--store-url", cluster->get_store_url(),
+                                       "--store-require-synchronous-standby=false"});
+    return run_command(arguments);
+  };
+  const std::string dump = fixture / "etcd.json";
+  ASSERT_THAT(run_store_command({"migrate", "--etcd-dump", dump, "--ids-only"}), exits_with(0));
+  EXPECT_THAT(run_api_command(1, {"match", "create", answers.begin().key()}),
+              exits_with(1, "exists"));
+  EXPECT_THAT(run_store_command({"migrate", fixture}), exits_with(2, "--etcd-dump"));
+  EXPECT_THAT(run_store_command({"migrate", "--etcd-dump", dump, fixture / "node-0"}),
+              exits_with(1, "lacks the data of node-"));
+  ASSERT_THAT(run_store_command({"migrate", "--etcd-dump", dump, fixture}),
+              exits_with(0, "acknowledged: 1,"));
+  EXPECT_EQ(call_api<MatchPage>(1, ListMatchesRequest()).matches.size(), answers.size() + 1);
 
-  expect_stored_results_and_events();
-  EXPECT_THAT(run_api_command(1, {"match", "list"}), exits_with(0, release.acknowledged_match));
-  expect_deletion_after_acknowledgement();
+  EXPECT_THAT(run_store_command({"store", "prune", "--older-than-days=1"}), exits_with(0));
+  expect_answers(answers);
+  for (const auto& [match_id, answer] : answers.items()) {
+    EXPECT_THAT(run_api_command(1, {"match", "acknowledge", match_id}), exits_with(0));
+    EXPECT_EQ(api->call(get_url(2), GetResultRequest{match_id}).status.get_code(),
+              StatusCode::kNotFound);
+  }
 }
 
-TEST_P(UpgradeTest, UnacknowledgedResultsOutliveTheRecordRetention) {
-  start_cluster_on_fixture(/*fixture_age=*/30 * 24h);
-
-  expect_stored_results_and_events();
-  EXPECT_TRUE(wait_until([&] {
-    const CommandResult list = run_api_command(1, {"match", "list"});
-    return list.exit_status == 0 &&
-           list.output.find(GetParam().acknowledged_match) == std::string::npos;
-  }));
-  expect_stored_results_and_events();
-  expect_deletion_after_acknowledgement();
+TEST_P(UpgradeTest, ClusterNodeRefusesAnOldJournal) {
+  start_cluster({.node_count = 1});
+  install_journal(copy_fixture() / "node-0");
+  std::ignore = cluster->restart_node(0);
+  EXPECT_TRUE(wait_for_log_text(0, "import it with `tickwire migrate`"));
+  // TearDown accepts only JSON lines.
+  fs::resize_file(cluster->get_nodes()[0].log_file, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    All, UpgradeTest,
-    testing::Values(Release{"Release020", "cluster-0.2.0", "bots-89dca3ccfe3888d8-0",
-                            "bots-89dca3ccfe3888d8-1", "bots-32c1efcb6f18745c-0",
-                            WallTime(1'799'406'853s)},
-                    Release{"Release030", "cluster-0.3.0", "bots-5f5c8812b69fd6d4-0",
-                            "bots-5f5c8812b69fd6d4-1", "bots-aa4d1061427db644-0",
-                            WallTime(1'799'437'403s)}),
-    [](const auto& test) { return test.param.name; });
+TEST_P(UpgradeTest, StandaloneNodeImportsItsOldJournalOnce) {
+  const bool has_standalone_fixture = GetParam() == 4;
+  const fs::path fixture = copy_fixture(has_standalone_fixture ? "standalone" : "cluster");
+  Json answers = read_release_answers(fixture);
+  start_cluster({.node_count = 1, .node_arguments = {"--standalone"}});
+  install_journal(has_standalone_fixture ? fixture : fixture / "node-0");
+  ASSERT_TRUE(cluster->restart_node(0).is_ok());
+  EXPECT_TRUE(wait_for_log_text(0, "journal_migrated"));
+  expect_answers(answers);
+
+  const std::string match_id = answers.begin().key();
+  call_api<std::monostate>(0, AcknowledgeResultRequest{match_id});
+  ASSERT_TRUE(cluster->restart_node(0).is_ok());
+  answers.erase(match_id);
+  expect_answers(answers);
+  EXPECT_EQ(api->call(get_url(0), GetResultRequest{match_id}).status.get_code(),
+            StatusCode::kNotFound);
+}
+
+INSTANTIATE_TEST_SUITE_P(All, UpgradeTest, testing::Values(2, 3, 4),
+                         [](const auto& test) { return fmt::format("Release0{}0", test.param); });
 
 }  // namespace
 }  // namespace tickwire::test
