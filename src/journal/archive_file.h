@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "journal/copy_range.h"
 #include "journal/journal_reader.h"
 
 namespace tickwire {
@@ -34,7 +33,6 @@ struct ArchiveSummary {
   // read the phase `ended`. A second page without events stores it, which requires an incarnation.
   bool is_end_unconfirmed = false;
 
-  [[nodiscard]] CopyRange get_range() const { return {position, first_event}; }
   // A deposed primary may have a last frame too, but that one was never saved.
   [[nodiscard]] bool has_saved_end() const { return is_over && saved_tick == position.tick; }
 

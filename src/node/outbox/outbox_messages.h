@@ -1,0 +1,48 @@
+// The calls and in-process messages of the outbox.
+#pragma once
+
+#include "journal/outbox_file.h"
+#include "node/services/peer_messages.h"
+#include "replication/match_config.h"
+
+namespace tickwire {
+
+// The limit of `byte_count` in a request for a match's older events.
+inline constexpr std::size_t kMaxHistoryBatchBytes = 65536;
+
+// To a match's primary. `holder` is a control plane whose outbox has a file of the match. The
+// response is true if the worker has the replica.
+struct OfferHistoryRequest {
+  static constexpr RpcMethod kMethod = RpcMethod{110};
+  using Response = bool;
+
+  ReplicaId replica_id = 0;
+  WorkerEndpoint holder;
+  TICKWIRE_FIELDS(replica_id, holder)
+};
+
+// To the holder of an OfferHistoryRequest. The response is from EventLog::save, and has no value
+// unless a file is known to have the match's event `first`.
+struct ReadArchivedHistoryRequest {
+  static constexpr RpcMethod kMethod = RpcMethod{111};
+  using Response = std::optional<Bytes>;
+
+  std::string match_id;
+  Incarnation incarnation = 0;
+  Term history_term = 0;  // Of the caller's checkpoint.
+  EventSequence first = 0;
+  EventSequence end = 0;
+  std::size_t byte_count = 0;
+  TICKWIRE_FIELDS(match_id, incarnation, history_term, first, end, byte_count)
+};
+
+// From a worker to its control plane, when a closed replica's files are durable.
+struct OutboxFilesWritten {
+  std::vector<OutboxFile> files;  // At least one.
+  MatchRecord record;
+};
+
+// From a control plane to worker 0, when the logs that earlier runs left open have outbox files.
+struct OpenLogsRecovered {};
+
+}  // namespace tickwire
