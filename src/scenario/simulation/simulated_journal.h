@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "journal/archive_store.h"
 #include "journal/journal_writer.h"
 #include "node/worker/worker.h"
 #include "scenario/runner/scenario_host.h"
