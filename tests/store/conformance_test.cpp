@@ -152,9 +152,10 @@ TEST_P(StoreConformanceTest, InterruptedUploadIsInvisibleAndResumes) {
 
 TEST_P(StoreConformanceTest, LargestUploadIsReadBack) {
   const MatchReport report{
-      .match_id = "m", .revision = 2, .record = ended, .copies = {make_final_copy(1, 1000)}};
-  EXPECT_TRUE(call(StoreUploadCopy{report, 1, {make_page({1, 1001}, 1, 1024)}}).is_complete);
-  EXPECT_THAT(read_payloads(), testing::AllOf(SizeIs(1000), testing::Each(SizeIs(1024))));
+      .match_id = "m", .revision = 2, .record = ended, .copies = {make_final_copy(1, 2000)}};
+  EXPECT_TRUE(call(StoreUploadCopy{report, 1, {make_page({1, 2001}, 1, 512)}}).is_complete);
+  EXPECT_THAT(read_payloads({"m", {}, 1, 2000}),
+              testing::AllOf(SizeIs(2000), testing::Each(SizeIs(512))));
 }
 
 TEST_P(StoreConformanceTest, DamagedCopiesCompleteEachOther) {
@@ -314,7 +315,7 @@ TEST_P(StoreConformanceTest, RecoveryModeRefusesNewIdsAndTracksTheNodes) {
 
 TEST_P(StoreConformanceTest, InvalidRequestChangesNothing) {
   const MatchReport report{
-      .match_id = "m", .revision = 2, .record = ended, .copies = {make_final_copy(1, 2000)}};
+      .match_id = "m", .revision = 2, .record = ended, .copies = {make_final_copy(1, 3000)}};
   MatchReport invalid_report = report;
   invalid_report.match_id = "z";
   invalid_report.copies[0].event_count = 1;
@@ -323,8 +324,8 @@ TEST_P(StoreConformanceTest, InvalidRequestChangesNothing) {
            StoreReportMatches{std::vector(kMaxReportsPerRequest + 1, report)},
            StoreRegisterMatch{"", 1, running}, StoreUploadCopy{{"m", 2, ended}, 1, {}},
            StoreUploadCopy{report, 1, {{2, make_page({1, 2}).events}}},
-           StoreUploadCopy{report, 2000, {make_page({2000, 2002})}},
-           StoreUploadCopy{report, 1, {make_page({1, 2001}, 1, 1024)}}}) {
+           StoreUploadCopy{report, 3000, {make_page({3000, 3002})}},
+           StoreUploadCopy{report, 1, {make_page({1, 3001}, 1, 512)}}}) {
     EXPECT_EQ(get_code(request), StatusCode::kInvalidArgument);
   }
   EXPECT_THAT(call(StoreListMatches()).matches, IsEmpty());

@@ -205,7 +205,10 @@ Result<SqlResult> PostgresConnection::receive_result(bool is_sent) {
   }
   const std::string state = get_error_field(result.get(), PG_DIAG_SQLSTATE);
   const std::string message = get_error_field(result.get(), PG_DIAG_MESSAGE_PRIMARY);
-  if (state.empty() || state == "25006") {  // read_only_sql_transaction
+  // On a deposed primary, commits that never finish keep their locks.
+  const bool may_be_deposed = state == "25006" ||  // read_only_sql_transaction
+                              state == "55P03";    // lock_not_available
+  if (state.empty() || may_be_deposed) {
     return fail(PQerrorMessage(connection_));
   }
   const bool is_invalid_text = state == "22021";  // character_not_in_repertoire
