@@ -7,6 +7,7 @@
 #include "match/game_exception.h"
 #include "match/simulation.h"
 #include "match/state_frame.h"
+#include "world/world_access.h"
 
 namespace tickwire {
 namespace {

@@ -13,6 +13,8 @@ Frame make_full_frame() {
               .is_catching_up = true,
               .seat_changes = {test::make_join(5, "five")},
               .backend_commands = {"first", ""},
+              .command_receipts = {{"id", "reply"}, {}},
+              .has_backend_request = true,
               .has_end_request = true,
               .first_event = 12,
               .is_last = true,
@@ -35,10 +37,21 @@ Bytes encode(const Frame& frame) {
 
 TEST(FrameTest, DecodingRestoresEveryField) {
   Frame decoded = make_full_frame();
-  for (const Frame& frame : {Frame{.tick = 1, .term = 1}, make_full_frame()}) {
+  const Frame abort_frame{
+      .tick = 2, .kind = FrameKind::kAbort, .abort = {MatchAbort::Cause::kRequested, "reason"}};
+  for (const Frame& frame : {Frame{.tick = 1, .term = 1}, abort_frame, make_full_frame()}) {
     ASSERT_TRUE(decode_frame(encode(frame), decoded).is_ok());
     EXPECT_EQ(decoded, frame);
   }
+}
+
+TEST(FrameTest, FrameOfVersion2WithACommandDecodes) {
+  // Tick 7, term 1, a zero hash, event 1, no seat change, the command "x", and no input.
+  constexpr std::array<std::uint8_t, 19> kBytes{2, 0, 7, 1, 0, 0, 0,   0, 0, 0,
+                                                0, 0, 1, 0, 1, 1, 'x', 0, 0};
+  Frame decoded;
+  ASSERT_TRUE(decode_frame(std::as_bytes(std::span(kBytes)), decoded).is_ok());
+  EXPECT_EQ(decoded, (Frame{.tick = 7, .term = 1, .backend_commands = {"x"}, .first_event = 1}));
 }
 
 TEST(FrameTest, PeekReadsTheHeader) {

@@ -110,7 +110,7 @@ TEST(MatchTest, UsedTokenIsEvictedOnlyLongAfterItsExpiry) {
   const auto present_token = [&](int index, WallTime now) {
     SeatChange change{.kind = seats.is_occupied(0) ? Kind::kRejoin : Kind::kJoin, .wall_time = now};
     change.session = {.token_id = make_token_id(index), .token_expiry = now + 60s};
-    ASSERT_TRUE(seats.apply_change(change, 1, 1));
+    ASSERT_TRUE(seats.apply_change(change, {1, 1}, 1));
   };
   for (int index = 0; index < 1100; ++index) {
     present_token(index, start + (index == 0 ? 0h : 1h));

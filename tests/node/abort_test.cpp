@@ -1,6 +1,4 @@
-// Matches that are aborted while their replicas are alive, and the copies of aborted matches.
-#include <fmt/format.h>
-
+// Matches whose live replicas fall silent, and the results of aborted matches.
 #include "node/archive_fixture.h"
 
 namespace tickwire::test {
@@ -24,11 +22,19 @@ class AbortTest : public ArchiveTest {
     }
   }
 
-  // A request makes its node probe the members, also in a fleet whose sweep is slow.
-  void wait_for_abort() {
-    call<MatchStatus>(GetMatchRequest{"m"}, find_uninvolved_node(match));
-    ASSERT_TRUE(
-        cluster->run_until([&] { return read_record().phase == MatchPhase::kAborted; }, 20s));
+  // A request makes its node query the voters.
+  void expect_no_outcome_for(Duration duration) {
+    std::ignore = get_error(GetMatchRequest{"m"}, find_uninvolved_node(match));
+    cluster->run_for(duration);
+    EXPECT_EQ(read_record().phase, MatchPhase::kRunning);
+  }
+
+  // Ends the members' faults, expects that the match plays, and aborts it.
+  void resume_and_abort() {
+    set_member_conditions({});
+    cluster->run_for(1s);
+    call<AppliedTick>(SendCommandRequest{"m", "emit"});
+    call<AppliedTick>(AbortMatchRequest{"m"});
   }
 
   int count_replicas() {
@@ -75,18 +81,18 @@ class AbortTest : public ArchiveTest {
   SimulatedClient* player = nullptr;
 };
 
-TEST_F(AbortTest, PausedReplicasStopWhenTheyResume) {
+TEST_F(AbortTest, PausedReplicasContinueWhenTheyResume) {
   start_playing();
   set_member_conditions({.is_paused = true});
-  wait_for_abort();
-  set_member_conditions({});
+  expect_no_outcome_for(20s);
+  resume_and_abort();
   expect_agreement_within(200ms);
 }
 
-TEST_F(AbortTest, PausedReplicasStopEvenIfTheNodeThatAbortedHasDied) {
+TEST_F(AbortTest, PausedReplicasContinueAlthoughTheWitnessesHaveRestarted) {
   start_playing();
   set_member_conditions({.is_paused = true, .blocks_cluster_input = true});
-  wait_for_abort();
+  expect_no_outcome_for(20s);
   set_member_conditions({.is_partitioned = true});
   for (int index = 0; index < cluster->get_node_count(); ++index) {
     if (SimulatedNode& node = cluster->get_node(index);
@@ -96,39 +102,38 @@ TEST_F(AbortTest, PausedReplicasStopEvenIfTheNodeThatAbortedHasDied) {
     }
   }
   cluster->run_for(100ms);
-  set_member_conditions({});
+  resume_and_abort();
   expect_agreement_within(12s);
 }
 
 TEST_F(AbortTest, EventsThatPartitionedReplicasDeliveredAreInTheResult) {
   start_playing();
   set_member_conditions({.is_partitioned = true});
-  wait_for_abort();
+  expect_no_outcome_for(20s);
   const std::size_t event_count = player->get_events().size();
   cluster->run_for(30s);
   ASSERT_GT(player->get_events().size(), event_count + 300);
-  set_member_conditions({});
+  resume_and_abort();
   expect_agreement_within(1s);
   EXPECT_EQ(player->get_client().get_disconnect_reason(), DisconnectReason::kMatchAborted);
   EXPECT_THAT(call<MatchResult>(GetResultRequest{"m"}).missing_nodes, testing::IsEmpty());
 }
 
-TEST_F(AbortTest, ReplicasStopAfterAPartitionThatOutlastsTheAnnouncements) {
+TEST_F(AbortTest, ReplicasContinueAfterAPartitionOfMinutes) {
   start_playing();
   set_member_conditions({.is_partitioned = true});
-  wait_for_abort();
+  expect_no_outcome_for(20s);
   cluster->run_for(6min);
-  set_member_conditions({});
+  resume_and_abort();
   expect_agreement_within(12s);
 }
 
 TEST_F(AbortTest, AbortByAStandbyReachesThePartitionedOthers) {
   start_playing();
-  // The removal of the other standby is proposed only while the store answers.
   for (const ReplicaEndpoint& member : {match.primary, match.standbys.at(0)}) {
     cluster->find_node(member.worker.node).set_conditions({.is_partitioned = true});
   }
-  wait_for_abort();
+  ASSERT_TRUE(cluster->run_until([&] { return read_record().phase == MatchPhase::kAborted; }, 20s));
   cluster->run_for(10s);
   set_member_conditions({});
   expect_agreement_within(12s);
@@ -137,17 +142,12 @@ TEST_F(AbortTest, AbortByAStandbyReachesThePartitionedOthers) {
 TEST_F(AbortTest, AcknowledgementDoesNotDeleteEventsThatTheBackendCouldNotRead) {
   start_playing();
   set_member_conditions({.is_partitioned = true});
-  wait_for_abort();
+  expect_no_outcome_for(20s);
   call<std::monostate>(AcknowledgeResultRequest{"m"}, find_uninvolved_node(match));
   cluster->run_for(5s);
-  set_member_conditions({});
+  resume_and_abort();
   cluster->run_for(10s);
-  const auto reader = ArchiveReader::open(
-      cluster->find_node(match.primary.worker.node).get_disk(),
-      fmt::format("{}.{:016x}.orphaned", make_archive_name("m"), match.primary.id));
-  ASSERT_TRUE(reader.is_ok());
-  EXPECT_GE(reader->get_event_count(), player->get_events().back().sequence);
-  EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 3);
+  expect_delivered_events_in_result();
   EXPECT_EQ(count_events(NodeEventKind::kResultDeleted), 0);
 }
 
@@ -189,8 +189,7 @@ TEST_F(AbortTest, NodesWithOtherKeysDoNotAbortAMatchThatTheyCannotReach) {
   for (int index = 0; index < cluster->get_node_count(); ++index) {
     if (SimulatedNode& node = cluster->get_node(index);
         node.get_worker_stats().primary_count + node.get_worker_stats().standby_count == 0) {
-      node.post_to_workers(
-          [keyring](Worker& worker, TimePoint now) { worker.set_keyring(keyring, now); });
+      node.set_keyring(keyring);
     }
   }
   cluster->run_for(40s);

@@ -45,12 +45,15 @@ class FailoverKnownIssueTest : public ClusterTest {
   }
 
   // Call right after the last failure.
-  void expect_known_late_resume() {
+  bool wait_for_resume() {
     const Client& client = players.back().get_client();
     cluster->run_for(100ms);
     const Tick tick = client.get_view().get_tick();
-    const bool has_resumed =
-        cluster->run_until([&] { return client.get_view().get_tick() > tick; }, 1900ms);
+    return cluster->run_until([&] { return client.get_view().get_tick() > tick; }, 1900ms);
+  }
+
+  void expect_known_late_resume() {
+    const bool has_resumed = wait_for_resume();
     expect_known_failure([&] { EXPECT_TRUE(has_resumed); });
   }
 
@@ -120,26 +123,27 @@ TEST_F(FailoverKnownIssueTest, PlayResumesAfterTheLossOfThePrimaryAndAStandby) {
   expect_known_late_resume();
 }
 
-TEST_F(FailoverKnownIssueTest, PlayResumesIfThePrimaryFailsWhileTheRecordIsDeleted) {
+using FailoverWithoutStoreTest = FailoverKnownIssueTest;
+
+TEST_F(FailoverWithoutStoreTest, PlayResumesIfThePrimaryFailsWhileTheRecordIsDeleted) {
   start_playing();
-  MemoryStore& store = cluster->get_store().get_data();
-  store.execute(make_delete_request(store.execute({.key = get_match_key("m")}).entries.at(0)));
+  cluster->get_store().get_data().delete_match("m");
   get_node(match.primary).kill();
-  expect_known_late_resume();
+  EXPECT_TRUE(wait_for_resume());
 }
 
-TEST_F(FailoverKnownIssueTest, PlayResumesIfThePrimaryFailsDuringAStoreOutage) {
+TEST_F(FailoverWithoutStoreTest, PlayResumesIfThePrimaryFailsDuringAStoreOutage) {
   start_playing();
   set_all_conditions({.blocks_store = true});
   get_node(match.primary).kill();
-  expect_known_late_resume();
+  EXPECT_TRUE(wait_for_resume());
 }
 
-TEST_F(FailoverKnownIssueTest, PlayResumesIfThePrimaryFailsWhileTheStoreIsFull) {
+TEST_F(FailoverWithoutStoreTest, PlayResumesIfThePrimaryFailsWhileTheStoreIsFull) {
   start_playing();
-  cluster->get_store().set_alarm(true);
+  cluster->get_store().get_data().set_full(true);
   get_node(match.primary).kill();
-  expect_known_late_resume();
+  EXPECT_TRUE(wait_for_resume());
 }
 
 }  // namespace

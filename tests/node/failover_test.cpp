@@ -50,6 +50,17 @@ class FailoverTest : public ClusterTest {
     return call<MatchStatus>(GetMatchRequest{kMatchId}, find_uninvolved_node(match)).summary;
   }
 
+  // Without its witnesses, a match that loses its primary has no quorum for a promotion.
+  void pause_witnesses_for(Duration duration) {
+    ASSERT_EQ(match.witnesses.size(), 2U);
+    for (const bool is_paused : {true, false}) {
+      for (const ReplicaEndpoint& witness : match.witnesses) {
+        get_node(witness).set_conditions({.is_paused = is_paused});
+      }
+      cluster->run_for(is_paused ? duration : 0s);
+    }
+  }
+
   // The first player is in the audience of every periodic event, one of which is emitted per five
   // ticks.
   void expect_uninterrupted_play(SimulatedClient& player) {
@@ -100,9 +111,7 @@ TEST_F(FailoverTest, PromotionThatIsEightSecondsLateLosesNoEventAndNoSession) {
   cluster->run_for(90ms);
   get_node(match.primary).kill();
   get_node(match.standbys.at(1)).set_conditions({});
-  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
-  cluster->run_for(8s);
-  cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
+  pause_witnesses_for(8s);
   cluster->run_for(4s);
 
   EXPECT_EQ(get_summary().primary, match.standbys.at(1));
@@ -361,7 +370,7 @@ TEST_F(FailoverTest, LoneStandbyLeadsWithinASecondWhileStoreRequestsAreLost) {
   for (std::uint64_t seed = 1; seed <= 400; ++seed) {
     events.clear();
     start_cluster(
-        {.seed = seed, .cluster = {.node_count = 3}, .simulation = {.etcd_timeout_percent = 15}});
+        {.seed = seed, .cluster = {.node_count = 3}, .simulation = {.store_timeout_percent = 15}});
     MatchSpec spec = make_test_spec(kMatchId);
     spec.standby_count = 1;
     match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
@@ -371,15 +380,13 @@ TEST_F(FailoverTest, LoneStandbyLeadsWithinASecondWhileStoreRequestsAreLost) {
 }
 
 TEST_F(FailoverTest, MatchThatCatchesUpDoesNotStallTheOthersOfItsWorkers) {
-  start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 2ms});
+  start_cluster({.cluster = {.node_count = 3, .witness_node_count = 2}, .extra_tick_cost = 2ms});
   match = create_match(kMatchId);
   cluster->run_for(500ms);
   ASSERT_NE(create_match("other").primary.worker.node, match.primary.worker.node);
   const Client& client = join_match({"other", "player"}).get_client();
-  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
   get_node(match.primary).kill();
-  cluster->run_for(1500ms);
-  cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
+  pause_witnesses_for(1500ms);
   for (int count = 0; count < 100; ++count) {
     const Tick tick = client.get_view().get_tick();
     ASSERT_TRUE(cluster->run_until([&] { return client.get_view().get_tick() > tick; }, 40ms));
@@ -416,7 +423,7 @@ TEST_F(FailoverTest, ScheduleOfAHeavyGameDoesNotDriftWithFailovers) {
 }
 
 TEST_F(FailoverTest, CatchUpLeadIncludesTheDurationOfALongTick) {
-  start_cluster({.cluster = {.node_count = 3}});
+  start_cluster({.cluster = {.node_count = 3, .witness_node_count = 2}});
   const auto create_slow_match = [&](const char* match_id) {
     MatchSpec spec = make_test_spec(match_id);
     spec.tick_rate = 20;
@@ -432,10 +439,8 @@ TEST_F(FailoverTest, CatchUpLeadIncludesTheDurationOfALongTick) {
   }
   const TimePoint start_time =
       call<MatchStatus>(GetMatchRequest{"other"}).progress.value_or(MatchProgress()).start_time;
-  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
   get_node(match.primary).kill();
-  cluster->run_for(1500ms);
-  cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
+  pause_witnesses_for(1500ms);
   Duration total_lag{};
   for (int count = 0; count < 40; ++count) {
     const Tick tick = client.get_view().get_tick() + 1;

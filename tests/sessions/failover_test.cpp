@@ -308,10 +308,11 @@ TEST(FailoverTest, WorkerWithoutAReplicaRefersPlayingAndJoiningClients) {
   other.endpoint.worker = cluster.replicas[0].endpoint.worker;
   cluster.get_primary().sessions.set_replicas(std::span(&cluster.get_primary().endpoint, 1));
   int lookup_count = 0;
-  other.gateway.set_match_locator([&](const std::string& /*match_id*/, const auto& respond) {
-    ++lookup_count;
-    respond(MatchLocation{.replicas = {cluster.get_primary().endpoint}}, cluster.now);
-  });
+  other.gateway.set_location_lookup(
+      [&](const std::string& /*match_id*/, Incarnation /*incarnation*/, const auto& respond) {
+        ++lookup_count;
+        respond(MatchLocation{.replicas = {cluster.get_primary().endpoint}}, cluster.now);
+      });
 
   SessionClient& joining_client = cluster.add_client(token);
   cluster.run_for(1s);

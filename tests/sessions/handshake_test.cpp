@@ -68,6 +68,8 @@ TEST(HandshakeTest, EachBadTokenHasItsOwnReason) {
   };
   EXPECT_EQ(connect_with_changed([](TokenClaims& claims) { claims.match_id = "other"; }),
             Reason::kMatchNotFound);
+  EXPECT_EQ(connect_with_changed([](TokenClaims& claims) { ++claims.incarnation; }),
+            Reason::kMatchNotFound);
   EXPECT_EQ(connect_with_changed([](TokenClaims& claims) { claims.build = "other"; }),
             Reason::kBuildMismatch);
   EXPECT_EQ(connect_with_changed([](TokenClaims& claims) { ++claims.schema_hash; }),
@@ -83,6 +85,18 @@ TEST(HandshakeTest, EachBadTokenHasItsOwnReason) {
             }),
             Reason::kTokenIssuedInFuture);
   EXPECT_EQ(cluster.get_match().get_seat_table().get_change_count(), 0);
+}
+
+TEST(HandshakeTest, KickInvalidatesATokenFromATickThatAFailoverHasUndone) {
+  SessionCluster cluster;
+  cluster.join_client("alice");
+  TokenClaims claims = cluster.make_claims("alice");
+  claims.issue_tick += 1000;
+  cluster.get_primary().is_running = false;
+  cluster.promote(1);
+  cluster.backend_commands = {"kick 0"};
+  cluster.run_for(200ms);
+  EXPECT_EQ(connect_with(cluster, claims), Reason::kKicked);
 }
 
 TEST(HandshakeTest, ClientOfAnotherBuildOrSchemaIsRefused) {

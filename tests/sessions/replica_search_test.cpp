@@ -18,9 +18,10 @@ TEST(ReplicaSearchKnownIssueTest, ClientWhoseReplicasWereAllReplacedResumesWithi
   // The token's first three addresses are the replica's, and its fourth refers to the match.
   SessionReplica& referrer =
       cluster.add_replica(*Match::create(cluster.game, make_test_spec("other")));
-  referrer.gateway.set_match_locator([&](const std::string& /*match_id*/, const auto& respond) {
-    respond(MatchLocation{.replicas = {cluster.get_primary().endpoint}}, cluster.now);
-  });
+  referrer.gateway.set_location_lookup(
+      [&](const std::string& /*match_id*/, Incarnation /*incarnation*/, const auto& respond) {
+        respond(MatchLocation{.replicas = {cluster.get_primary().endpoint}}, cluster.now);
+      });
   cluster.get_primary().sessions.set_replicas(std::span(&cluster.get_primary().endpoint, 1));
   for (int index = 0; index < 8; ++index) {
     ConnectToken token = cluster.issue_token(cluster.make_claims(std::to_string(index)));

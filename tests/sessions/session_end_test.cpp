@@ -55,7 +55,7 @@ TEST_F(SessionEndTest, NewPrimaryDoesNotAssumeThatADroppedClientHasEveryEvent) {
   EXPECT_EQ(client.events.size(), cluster.list_expected_events(client).size());
 }
 
-// The replicas close their sessions only when the store has recorded the end.
+// The replicas close their sessions only when the voters have decided the end.
 TEST_F(SessionEndTest, LastEventsArriveBeforeTheEndIsRecorded) {
   SessionClient& client = cluster.join_client("alice");
   client.drops_downlink = drop_all;

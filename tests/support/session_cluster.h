@@ -69,7 +69,9 @@ class SessionCluster {
             .build = game.build,
             .schema_hash = game.schema->compute_hash(),
             .issue_time = wall_time,
-            .expiry_time = wall_time + 60s};
+            .expiry_time = wall_time + 60s,
+            .issue_term = term,
+            .issue_tick = get_match().get_tick()};
   }
 
   ConnectToken issue_token(const TokenClaims& claims) {

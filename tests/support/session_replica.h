@@ -20,7 +20,7 @@ class SessionIo : public WorkerIo {
   void report_event(const NodeEvent& event) override { events.push_back(event); }
 
   DatagramSink& get_peer_sink() override { refuse_call(); }
-  void submit_store_attempt(std::uint64_t /*id*/, StoreAttempt /*attempt*/) override {
+  void submit_store_request(std::uint64_t /*id*/, StoreRequest /*request*/) override {
     refuse_call();
   }
   void append_journal_record(ByteSpan /*record*/, bool /*is_urgent*/) override { refuse_call(); }
@@ -30,7 +30,7 @@ class SessionIo : public WorkerIo {
                               std::function<void()> /*task*/) override {
     refuse_call();
   }
-  void complete_control_request(std::uint64_t /*id*/, ControlResponse /*response*/) override {
+  void send_local_message(std::size_t /*index*/, LocalMessage /*message*/) override {
     refuse_call();
   }
   void record_tick_delay(TickStage /*stage*/, Duration /*delay*/) override { refuse_call(); }

@@ -1,21 +1,18 @@
-// The disconnect reason that a primary sends if etcd is restored while it is cut off.
+// The disconnect reason that a primary sends if the store is restored while it is cut off.
 #include "node/result_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
 
-class AbortVerifierTest : public ResultTest {
+class CutOffPrimaryTest : public ResultTest {
  protected:
-  // Takes a backup of etcd. `client` then reaches only the primary, which is cut off.
+  // Takes a backup of the store. `client` then reaches only the primary, which is cut off.
   void SetUp() override {
     start_cluster({.cluster = {.node_count = 3}});
     match = create_match("m");
     client = &join_match({"m", "alice"}).get_client();
     token = call<IssuedToken>(IssueTokenRequest{"m", "bob"}).token;
-    // A new revision of the record lets the primary notice the restore.
-    backup = get_store_data();
-    write_record(read_record());
+    backup = get_store_data().create_backup();
     cluster->run_for(6s);
     for (const ReplicaEndpoint& standby : match.standbys) {
       get_node(standby).set_conditions({.blocks_client_input = true, .blocks_client_output = true});
@@ -35,20 +32,17 @@ class AbortVerifierTest : public ResultTest {
     }
   }
 
-  // Returns when the primary has noticed the restore.
   void restore_backup() {
-    get_store_data() = backup;
+    get_store_data().restore_backup(backup);
     get_node(match.primary).set_conditions({.is_partitioned_from_peers = true});
-    ASSERT_TRUE(
-        cluster->run_until([&] { return count_events(NodeEventKind::kRecordLost) > 0; }, 5s));
   }
 
-  MemoryStore backup;
+  Bytes backup;
   const Client* client = nullptr;
   std::string token;
 };
 
-TEST_F(AbortVerifierTest, DeposedPrimaryReportsNoAbortOfAnEndedMatch) {
+TEST_F(CutOffPrimaryTest, DeposedPrimaryReportsNoAbortOfAnEndedMatch) {
   end_match_at_successor();
   restore_backup();
   const Client& joining_client =
@@ -59,25 +53,24 @@ TEST_F(AbortVerifierTest, DeposedPrimaryReportsNoAbortOfAnEndedMatch) {
   EXPECT_EQ(joining_client.get_disconnect_reason(), DisconnectReason::kMatchEnded);
 }
 
-TEST_F(AbortVerifierTest, CutOffPrimaryReportsTheAbortOfAMatchThatHasNotEnded) {
+TEST_F(CutOffPrimaryTest, PrimaryWithoutAQuorumReportsNoOutcome) {
   kill_standbys();
   cluster->run_for(1s);
   restore_backup();
   cluster->run_for(6s);
-  EXPECT_EQ(client->get_disconnect_reason(), DisconnectReason::kMatchAborted);
+  EXPECT_THAT(client->get_disconnect_reason(),
+              testing::AnyOf(DisconnectReason::kNone, DisconnectReason::kTimedOut));
+  EXPECT_EQ(read_record().phase, MatchPhase::kRunning);
 }
 
-using AbortVerifierKnownIssueTest = AbortVerifierTest;
-
-TEST_F(AbortVerifierKnownIssueTest, DeposedPrimaryReportsNoAbortWhileTheHoldersOfTheEndAreDown) {
+TEST_F(CutOffPrimaryTest, DeposedPrimaryReportsNoAbortWhileTheHoldersOfTheEndAreDown) {
   end_match_at_successor();
   kill_standbys();
   restore_backup();
   cluster->run_for(8s);
   get_node(match.standbys.at(0)).restart();
   ASSERT_TRUE(cluster->run_until([&] { return read_record().phase == MatchPhase::kEnded; }, 30s));
-  expect_known_failure(
-      [&] { EXPECT_NE(client->get_disconnect_reason(), DisconnectReason::kMatchAborted); });
+  EXPECT_NE(client->get_disconnect_reason(), DisconnectReason::kMatchAborted);
 }
 
 }  // namespace

@@ -1,0 +1,233 @@
+// What the backend may rely on after a command, a kick or an abort, and for a match it never uses.
+#include "match/match_id.h"
+#include "node/cluster_fixture.h"
+#include "transport/connect_token.h"
+
+namespace tickwire::test {
+namespace {
+
+// Replies to the command "buy" with the number of purchases so far.
+class PurchaseGame : public TestGame {
+ public:
+  using TestGame::TestGame;
+
+  void handle_backend_command(TickContext& context, std::string_view command) override {
+    TestGame::handle_backend_command(context, command);
+    if (command == "buy") {
+      World& world = context.get_world();
+      const IntField field = get_test_schema().total_hit_count;
+      world.for_each(get_test_schema().scoreboard, [&](ObjectId id) {
+        world.set(id, field, world.get(id, field) + 1);
+        context.set_command_reply(std::to_string(world.get(id, field)));
+      });
+    }
+  }
+};
+
+class BackendCommandTest : public ClusterTest {
+ protected:
+  void start_match(int node_count = 6, bool is_deterministic = true) {
+    game.create_match = [=](const MatchInfo& info) {
+      Result<MatchSetup> setup = make_test_game<PurchaseGame>().create_match(info);
+      setup->is_deterministic = is_deterministic;
+      return setup;
+    };
+    start_cluster({.cluster = {.node_count = node_count}});
+    match = create_match("m");
+    backend_node = find_uninvolved_node(match);
+  }
+
+  SimulatedNode& get_node(const ReplicaEndpoint& replica) {
+    return cluster->find_node(replica.worker.node);
+  }
+
+  // Afterwards the primary has its state from a checkpoint that is newer than this call.
+  void replace_all_replicas() {
+    for (const ReplicaEndpoint& member : get_members(cluster->get_record("m").config)) {
+      get_node(member).kill();
+      cluster->run_for(1s);
+      get_node(member).restart();
+      cluster->run_for(2s);
+    }
+  }
+
+  AppliedTick send_purchase(const std::string& command_id) {
+    return call<AppliedTick>(SendCommandRequest{"m", "buy", command_id}, backend_node);
+  }
+
+  std::string issue_token() {
+    return call<IssuedToken>(IssueTokenRequest{"m", "alice"}, backend_node).token;
+  }
+
+  DisconnectReason connect_with_token(const std::string& token) {
+    const Client& client =
+        players.emplace_back(*cluster, ClientOptions{.schema = game.schema}, token).get_client();
+    cluster->run_for(3s);
+    EXPECT_EQ(client.has_view(), client.get_disconnect_reason() == DisconnectReason::kNone);
+    return client.get_disconnect_reason();
+  }
+
+  MatchSummary match;
+  int backend_node = 0;
+};
+
+// The parameter is MatchSetup::is_deterministic.
+class ReplicatedCommandTest : public BackendCommandTest,
+                              public testing::WithParamInterface<bool> {};
+
+TEST_P(ReplicatedCommandTest, RepeatReturnsTheFirstReplyAcrossFailovers) {
+  start_match(6, GetParam());
+  cluster->run_for(3s);
+  const AppliedTick first = send_purchase("a");
+  EXPECT_EQ(first.reply, "1");
+  EXPECT_EQ(send_purchase("a").reply, "1");
+  replace_all_replicas();
+  const AppliedTick repeat = send_purchase("a");
+  EXPECT_EQ(repeat.tick, first.tick);
+  EXPECT_EQ(repeat.reply, "1");
+  EXPECT_EQ(send_purchase("b").reply, "2");
+}
+
+TEST_P(ReplicatedCommandTest, KickInvalidatesOnlyEarlierTokensAcrossFailovers) {
+  start_match(6, GetParam());
+  cluster->run_for(3s);
+  join_match({"m", "alice"});
+  // By the wall clock, the earlier tokens are the newer ones.
+  get_node(match.primary).set_conditions({.wall_clock_offset = 20s});
+  const std::array earlier_tokens{issue_token(), issue_token()};
+  get_node(match.primary).set_conditions({});
+  call<AppliedTick>(KickPlayerRequest{"m", "alice"});
+  const std::string later_token = issue_token();
+  EXPECT_EQ(connect_with_token(earlier_tokens[0]), DisconnectReason::kKicked);
+  replace_all_replicas();
+  EXPECT_EQ(connect_with_token(earlier_tokens[1]), DisconnectReason::kKicked);
+  EXPECT_EQ(connect_with_token(later_token), DisconnectReason::kNone);
+}
+
+TEST_P(ReplicatedCommandTest, KickByTheGameInvalidatesEarlierTokens) {
+  start_match(6, GetParam());
+  cluster->run_for(3s);
+  join_match({"m", "alice"});
+  const std::string token = issue_token();
+  call<AppliedTick>(SendCommandRequest{"m", "kick 0"});
+  get_node(match.primary).kill();
+  EXPECT_EQ(connect_with_token(token), DisconnectReason::kKicked);
+}
+
+INSTANTIATE_TEST_SUITE_P(FrameKinds, ReplicatedCommandTest, testing::Bool());
+
+TEST_F(BackendCommandTest, RetryAppliesTheCommandOnceWheneverThePrimaryFails) {
+  for (Duration delay = 0ms; delay <= 30ms; delay += 2ms) {
+    SCOPED_TRACE(to_milliseconds(delay));
+    start_match();
+    cluster->run_for(1s);
+    cluster->submit_request(backend_node, SendCommandRequest{"m", "buy", "a"},
+                            [](const ControlResponse&) {});
+    cluster->run_for(delay);
+    get_node(match.primary).kill();
+    cluster->run_for(1s);
+    EXPECT_EQ(send_purchase("a").reply, "1");
+    cluster->run_for(5s);
+    EXPECT_EQ(send_purchase("b").reply, "2");
+  }
+}
+
+TEST_F(BackendCommandTest, SimultaneousRepeatsApplyTheCommandOnce) {
+  start_match();
+  for (const ControlResponse& response :
+       call_concurrently(std::vector<ControlRequest>(6, SendCommandRequest{"m", "buy", "a"}))) {
+    ASSERT_TRUE(response.status.is_ok()) << response.status.get_message();
+    EXPECT_EQ(std::get<AppliedTick>(response.body).reply, "1");
+  }
+}
+
+TEST_F(BackendCommandTest, CommandWithoutAnIdIsAppliedEachTime) {
+  start_match();
+  EXPECT_EQ(send_purchase("").reply, "1");
+  EXPECT_EQ(send_purchase("").reply, "2");
+}
+
+TEST_F(BackendCommandTest, IdOfAnotherCommandIsRefused) {
+  start_match();
+  send_purchase("a");
+  EXPECT_THAT(get_error(SendCommandRequest{"m", "emit", "a"}),
+              is_error(StatusCode::kAlreadyExists, "another command"));
+}
+
+TEST_F(BackendCommandTest, CommandAndKickAreConfirmedOnlyOnceSaved) {
+  start_match();
+  join_match({"m", "alice"});
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).set_conditions({.fsync_delay = 200ms});
+  }
+  for (const ControlRequest& request : std::array<ControlRequest, 2>{
+           SendCommandRequest{"m", "buy"}, KickPlayerRequest{"m", "alice"}}) {
+    const Tick tick = call<AppliedTick>(request).tick;
+    EXPECT_GE(call<MatchStatus>(GetMatchRequest{"m"}).progress.value_or(MatchProgress()).saved_tick,
+              tick);
+  }
+}
+
+TEST_F(BackendCommandTest, CommandWithoutEventsDoesNotWaitForTheBackgroundCommit) {
+  start_cluster();
+  MatchSpec spec = make_test_spec("m");
+  spec.parameters["event_interval_ticks"] = 0.0;
+  call<MatchStatus>(CreateMatchRequest{spec});
+  for (int count = 0; count < 5; ++count) {
+    const TimePoint start_time = cluster->get_time();
+    send_purchase("");
+    EXPECT_LT(cluster->get_time() - start_time, 50ms);
+  }
+}
+
+TEST_F(BackendCommandTest, CommandThatAbortsItsMatchReportsTheGamesError) {
+  start_match();
+  EXPECT_THAT(get_error(SendCommandRequest{"m", "throw"}),
+              is_error(StatusCode::kFailedPrecondition, "asked the test game to throw"));
+  EXPECT_EQ(cluster->get_record("m").config.abort_cause, AbortCause::kGameError);
+}
+
+TEST_F(BackendCommandTest, StatusNamesNewStandbysThatCanTakeOver) {
+  start_match();
+  cluster->run_for(100ms);
+  EXPECT_THAT(call<MatchStatus>(GetMatchRequest{"m"})
+                  .progress.value_or(MatchProgress())
+                  .ready_standby_nodes,
+              testing::Optional(testing::UnorderedElementsAre(match.standbys.at(0).worker.node,
+                                                              match.standbys.at(1).worker.node)));
+  get_node(match.primary).kill();
+  EXPECT_TRUE(
+      cluster->run_until([&] { return count_events(NodeEventKind::kPrimaryChanged) > 0; }, 300ms));
+}
+
+TEST_F(BackendCommandTest, FallbackAddressesOfATokenStartWithTheWitnesses) {
+  start_match(12);
+  const std::vector<Address> addresses = parse_connect_token(issue_token())->addresses;
+  ASSERT_EQ(match.witnesses.size(), 2U);
+  ASSERT_EQ(addresses.size(), kFirstFallbackAddressIndex + 3);
+  EXPECT_EQ(addresses[kFirstFallbackAddressIndex], match.witnesses[0].worker.client_address);
+  EXPECT_EQ(addresses[kFirstFallbackAddressIndex + 1], match.witnesses[1].worker.client_address);
+}
+
+TEST_F(BackendCommandTest, OnlyAnUnusedMatchWithAGeneratedIdEndsAndAcknowledgesItself) {
+  start_match();
+  const std::string unused_id = create_match("").match_id;
+  const std::string joined_id = create_match("").match_id;
+  const std::string commanded_id = create_match("").match_id;
+  join_match({joined_id, "alice"}).get_client().disconnect();
+  call<AppliedTick>(SendCommandRequest{commanded_id, "emit"});
+  replace_all_replicas();
+  cluster->run_for(kUnusedMatchTimeout - 20s);
+  EXPECT_EQ(cluster->get_record(unused_id).config.phase, MatchPhase::kRunning);
+  cluster->run_for(20s);
+
+  const MatchSummary unused = call<MatchStatus>(GetMatchRequest{unused_id}).summary;
+  EXPECT_EQ(unused.phase, MatchPhase::kEnded);
+  EXPECT_TRUE(unused.is_result_acknowledged);
+  for (const std::string& match_id : {match.match_id, joined_id, commanded_id}) {
+    EXPECT_EQ(cluster->get_record(match_id).config.phase, MatchPhase::kRunning);
+  }
+}
+
+}  // namespace
+}  // namespace tickwire::test
