@@ -28,11 +28,27 @@ void CrashBudget::set_crash_count(int crash_count) {
 
 void CrashBudget::record_successful_start() {
   suspects_.clear();
+  exited_ids_.clear();
   crash_count_ = is_exhausted() ? crash_count_ : 0;
 }
 
 void CrashBudget::add_suspect(const ReplicaEndpoint& replica, TimePoint now) {
   suspects_.push_back({replica, now + kSuspectLifetime});
+}
+
+void CrashBudget::record_exit(ReplicaId id) {
+  if (!crashed_ids_.contains(id)) {
+    exited_ids_.insert(id);
+  }
+}
+
+Status CrashBudget::check_confirmed_losses() const {
+  const auto loss_count = crash_count_ + std::ssize(exited_ids_);
+  if (!is_exhausted() && loss_count < kMaxSuspectCount) {
+    return {};
+  }
+  return make_error(StatusCode::kInternal, "the game crashed {} nodes in create_match or restore",
+                    loss_count);
 }
 
 void CrashBudget::remove_suspect(ReplicaId id) {

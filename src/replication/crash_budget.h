@@ -20,6 +20,8 @@ class CrashBudget {
   void set_crash_count(int crash_count);
   // `replica` has been dismissed as gone or silent before its game was ready.
   void add_suspect(const ReplicaEndpoint& replica, TimePoint now);
+  // The process of `id`, a suspect or a replica that was starting its game, has been replaced.
+  void record_exit(ReplicaId id);
   void remove_suspect(ReplicaId id);
   void remove_expired_suspects(TimePoint now);
   // A replica has loaded and run the game, so the earlier losses were faults of their nodes.
@@ -29,6 +31,9 @@ class CrashBudget {
   // restore the game, of which `lost_count` do not answer. Its code is kInternal if that is
   // permanent.
   [[nodiscard]] Status check_placement(int starting_count, int lost_count) const;
+  // Returns an error if reported crashes and process exits alone forbid further replicas. Silence
+  // only delays a placement, because this replica's own link may be its cause.
+  [[nodiscard]] Status check_confirmed_losses() const;
   [[nodiscard]] bool is_exhausted() const;
   [[nodiscard]] int get_crash_count() const { return crash_count_; }
 
@@ -41,6 +46,7 @@ class CrashBudget {
  private:
   int crash_count_ = 0;
   std::set<ReplicaId> crashed_ids_;
+  std::set<ReplicaId> exited_ids_;  // Without a report.
   std::vector<Suspect> suspects_;
 };
 

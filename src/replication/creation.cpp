@@ -15,20 +15,19 @@ constexpr Duration kMaxLoadTimeWhileLeaving = 1s;
 
 }  // namespace
 
-Creation::Creation(ReplicaState& state, FollowerSet& spares, const MatchConfig& config,
+Creation::Creation(ReplicaState& state, FollowerSet& spares, const RecordIdentity& identity,
                    TimePoint now)
     : state_(state),
       spares_(spares),
-      proposal_{.build = config.build,
-                .spec_hash = config.spec_hash,
-                .standby_count = config.standby_count,
-                .incarnation = config.incarnation,
-                .stated_defaults = config.stated_defaults,
-                .term = 1,
-                .primary = state.options.endpoint},
+      witnesses_(state),
       start_time_(now),
       timeout_time_(now + kSeedingTimeout),
       poll_time_(now) {
+  static_cast<RecordIdentity&>(proposal_) = identity;
+  proposal_.term = 1;
+  proposal_.primary = state.options.endpoint;
+  check(identity.incarnation == state.voter.get_incarnation(),
+        "create_match requires the incarnation of the replica's voter");
   check(validate_match_config(proposal_).is_ok(), "create_match requires a valid standby_count");
 }
 
@@ -37,7 +36,10 @@ Status Creation::update(TimePoint now) {
   for (Follower& spare : spares_) {
     spare.update(!spare.get_progress().ack_time, now);
   }
-  return state_.store.get_proposal() == nullptr ? seed_standbys(now) : Status();
+  if (now >= notice_time_) {
+    send_creation_notices(now);
+  }
+  return state_.is_registering() ? Status() : seed_standbys(now);
 }
 
 Status Creation::seed_standbys(TimePoint now) {
@@ -71,14 +73,36 @@ Status Creation::seed_standbys(TimePoint now) {
                         status.get_message());
     }
   }
-  if (std::ranges::all_of(spares_,
-                          [&](const Follower& spare) { return spare.is_responsive(now); })) {
-    for (const Follower& spare : spares_) {
-      proposal_.standbys.push_back(spare.get_endpoint());
-    }
-    state_.propose(proposal_, now);
-  }
+  register_when_ready(now);
   return {};
+}
+
+void Creation::register_when_ready(TimePoint now) {
+  if (!std::ranges::all_of(spares_,
+                           [&](const Follower& spare) { return spare.is_responsive(now); })) {
+    return;
+  }
+  MatchConfig config = proposal_;
+  for (const Follower& spare : spares_) {
+    config.standbys.push_back(spare.get_endpoint());
+  }
+  if (config.standby_count > 0 && !witnesses_.select_witnesses(config, now)) {
+    return;
+  }
+  for (const VoterEndpoint& voter : config.list_voters()) {
+    config.first_revisions[voter.id] = 1;
+  }
+  config.attempt_id = state_.host.get_entropy().draw_id();
+  proposal_ = std::move(config);
+  send_creation_notices(now);
+  state_.register_match(proposal_);
+}
+
+void Creation::send_creation_notices(TimePoint now) {
+  notice_time_ = now + state_.options.failure_timeout;
+  for (const ReplicaEndpoint& standby : proposal_.standbys) {
+    state_.send(standby, CreationNotice{proposal_}, kAnyRevision);
+  }
 }
 
 }  // namespace tickwire::replication

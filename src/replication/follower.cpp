@@ -133,25 +133,31 @@ void Follower::record_send(TimePoint now) {
 void Follower::record_answer() {
   unanswered_since_.reset();
   unanswered_probe_count_ = 0;
-  is_overdue_ = is_silent_ = false;
+  liveness_ = is_gone() ? liveness_ : PeerLiveness::kResponsive;
+}
+
+void Follower::update_liveness(TimePoint now) {
+  if (!unanswered_since_ || liveness_ >= PeerLiveness::kSilent) {
+    return;
+  }
+  const Duration silence = now - *unanswered_since_;
+  const Duration timeout = state_->options.failure_timeout;
+  // During a local queue, wait up to kMaxLag: replacing the standby would not help, and the new
+  // standby's seed would lengthen the queue. A background spare gets as long, because a large
+  // seed stalls its worker, and its replacement would start from the beginning.
+  if (now >= state_->pause_detector.get_grace_end() && silence >= timeout + smoothed_round_trip_ &&
+      (silence >= kMaxLag || !(state_->host.has_local_queue() || is_background_spare()))) {
+    liveness_ = PeerLiveness::kSilent;
+  } else if (silence > timeout / 2 + smoothed_round_trip_) {
+    liveness_ = PeerLiveness::kOverdue;
+    // The removal of a standby needs a recent answer of a quorum, whose latency this hides.
+    state_->channel.poll_quorum(timeout / 2, now);
+  }
 }
 
 void Follower::update(bool is_awaited, TimePoint now) {
   is_awaited_ = is_awaited;
-  if (unanswered_since_ && now >= state_->pause_detector.get_grace_end() &&
-      now - *unanswered_since_ >= state_->options.failure_timeout + smoothed_round_trip_) {
-    // During a local queue, wait up to kMaxLag: replacing the standby would not help, and the new
-    // standby's seed would lengthen the queue. A background spare gets as long, because a large
-    // seed stalls its worker, and its replacement would start from the beginning.
-    is_silent_ = is_silent_ || now - *unanswered_since_ >= kMaxLag ||
-                 !(state_->host.has_local_queue() || is_background_spare());
-  }
-  const Duration half_timeout = state_->options.failure_timeout / 2;
-  is_overdue_ = unanswered_since_ && now - *unanswered_since_ > half_timeout + smoothed_round_trip_;
-  // The removal of a standby needs a recent answer of the store, whose latency this hides.
-  if (is_overdue_ && !is_silent_) {
-    state_->store.poll_availability(half_timeout);
-  }
+  update_liveness(now);
   detect_blocking(now);
   if (phase_ != Phase::kStreaming) {
     update_seeding(now);
@@ -257,15 +263,10 @@ void Follower::handle_ack(const AckMessage& ack, Revision revision, TimePoint no
   }
   answered_sequence_ = std::max(answered_sequence_, ack.sequence);
   known_revision_ = std::max(known_revision_, revision);
-  progress_.answered_sequence = std::max(progress_.answered_sequence, ack.sequence);
-  progress_.unsealed_sequence =
-      std::max(progress_.unsealed_sequence, ack.is_sealed ? 0 : ack.sequence);
-  progress_.passive_sequence =
-      std::max(progress_.passive_sequence, ack.has_active_proposal ? 0 : ack.sequence);
   progress_.ack_time = now;
   progress_.held_tick = std::max(progress_.held_tick, ack.last_tick);
   progress_.simulated_tick = std::max(progress_.simulated_tick, ack.simulated_tick);
-  if (progress_.health.is_catching_up && !ack.health.is_catching_up && !is_gone_) {
+  if (progress_.health.is_catching_up && !ack.health.is_catching_up && !is_gone()) {
     state_->crash_budget.record_successful_start();
   }
   const bool was_diverged = progress_.health.is_diverged;
@@ -342,14 +343,14 @@ bool Follower::is_behind_log() const {
 }
 
 bool Follower::is_background_spare() const {
-  const MatchConfig* const proposal = state_->store.get_proposal();
+  const MatchConfig* const proposal = state_->channel.get_proposal();
   return has_log_position() && (term_ != 0 || state_->revision == 0) && !skips_game_load_ &&
          !state_->config.has_member(endpoint_.id) &&
          (proposal == nullptr || !proposal->has_member(endpoint_.id));
 }
 
 bool Follower::is_lost() const {
-  return is_gone_ || is_silent_ || !load_status_.is_ok() || is_behind_log();
+  return liveness_ >= PeerLiveness::kSilent || !load_status_.is_ok() || is_behind_log();
 }
 
 bool Follower::is_responsive(TimePoint now) const {
@@ -362,10 +363,10 @@ bool Follower::is_responsive_after_pause(TimePoint now) const {
 }
 
 std::string_view Follower::describe_condition() const {
-  if (is_gone_) {
-    return has_crashed_ ? "has crashed" : "is gone";
+  if (is_gone()) {
+    return liveness_ == PeerLiveness::kCrashed ? "has crashed" : "is gone";
   }
-  if (is_silent_) {
+  if (is_silent()) {
     return "is silent";
   }
   if (progress_.health.is_diverged) {

@@ -12,11 +12,6 @@ struct FollowerProgress {
   Tick acknowledged_tick = 0;  // The same, but acknowledged in the sender's term.
   Tick simulated_tick = 0;
   Tick durable_tick = 0;
-  // Of the last message that it has answered: at all, without a seal, and without an active
-  // proposal.
-  std::uint64_t answered_sequence = 0;
-  std::uint64_t unsealed_sequence = 0;
-  std::uint64_t passive_sequence = 0;
   StandbyHealth health;
   std::optional<TimePoint> seal_time;  // When it first refused the sender's term.
   std::optional<TimePoint> ack_time;
@@ -55,8 +50,8 @@ class Follower {
   void handle_seed_status(const SeedStatus& status, TimePoint now);
   // Spaces the probes by a failure timeout, which leaves a throttled link to other messages.
   void set_probes_reduced(bool are_reduced) { are_probes_reduced_ = are_reduced; }
-  void set_gone() { is_gone_ = true; }
-  void set_crashed() { is_gone_ = has_crashed_ = true; }
+  void set_gone() { liveness_ = std::max(liveness_, PeerLiveness::kTerminated); }
+  void set_crashed() { liveness_ = PeerLiveness::kCrashed; }
   void set_listing_time(TimePoint time) { listing_time_ = time; }
   void record_takeover_query(TimePoint now) { takeover_query_time_ = now; }
 
@@ -71,8 +66,8 @@ class Follower {
   }
   // True if, by its last report, its game may still crash in a load or restore.
   [[nodiscard]] bool is_starting_game() const {
-    return progress_.health.is_catching_up && !progress_.health.is_diverged && !has_crashed_ &&
-           load_status_.is_ok();
+    return progress_.health.is_catching_up && !progress_.health.is_diverged &&
+           liveness_ != PeerLiveness::kCrashed && load_status_.is_ok();
   }
   // False until its seed is captured. It needs no frame of the log until then.
   [[nodiscard]] bool has_log_position() const { return phase_ >= Phase::kSeeding; }
@@ -83,15 +78,13 @@ class Follower {
   // When this primary added it to the configuration, or the distant past.
   [[nodiscard]] TimePoint get_listing_time() const { return listing_time_; }
   [[nodiscard]] Duration get_round_trip_time() const { return smoothed_round_trip_; }
-  [[nodiscard]] std::uint64_t get_sent_sequence() const { return sequence_; }
-  [[nodiscard]] bool is_gone() const { return is_gone_; }
-  [[nodiscard]] bool is_silent() const { return is_silent_; }
+  [[nodiscard]] PeerLiveness get_liveness() const { return liveness_; }
+  [[nodiscard]] bool is_gone() const { return liveness_ >= PeerLiveness::kTerminated; }
+  [[nodiscard]] bool is_silent() const { return liveness_ == PeerLiveness::kSilent; }
   // The send time of the first unanswered message. Requires `is_silent`.
   [[nodiscard]] TimePoint get_silence_start() const { return *unanswered_since_; }
   // When its last TakeoverQuery arrived, or the distant past.
   [[nodiscard]] TimePoint get_takeover_query_time() const { return takeover_query_time_; }
-  // True if its answer is half a failure timeout late.
-  [[nodiscard]] bool is_overdue() const { return is_overdue_; }
   // True if it is gone or silent, has no game, or needs frames that the log has dropped.
   [[nodiscard]] bool is_lost() const;
   [[nodiscard]] bool is_promotable() const { return !is_lost() && !progress_.health.is_diverged; }
@@ -131,6 +124,7 @@ class Follower {
   enum class Phase : std::uint8_t { kQuerying, kLoadingGame, kAwaitingSeed, kSeeding, kStreaming };
 
   void update_seeding(TimePoint now);
+  void update_liveness(TimePoint now);
   void detect_blocking(TimePoint now);
   [[nodiscard]] LogOffset get_window_end() const;
   // Unless `is_last`, another message follows, and the follower answers only that one.
@@ -177,11 +171,9 @@ class Follower {
   int unanswered_probe_count_ = 0;
   bool is_awaited_ = false;
   bool are_probes_reduced_ = false;
-  bool is_overdue_ = false;
-  bool is_silent_ = false;
   bool is_blocking_ = false;
-  bool is_gone_ = false;
-  bool has_crashed_ = false;
+  // It is kOverdue once an answer is half a failure timeout late.
+  PeerLiveness liveness_ = PeerLiveness::kResponsive;
 };
 
 }  // namespace tickwire::replication

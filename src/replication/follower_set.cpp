@@ -13,15 +13,13 @@ constexpr Duration kMinSearchBackoff = 50ms;
 constexpr Duration kMaxSearchBackoff = 400ms;
 constexpr Duration kMaxUrgentSearchBackoff = 100ms;
 constexpr Duration kExclusionTime = 500ms;
+constexpr Duration kSlowDiskExclusionTime = 3s;
 // Long, because a cause such as a missing file persists, and each attempt logs an error on the
 // node.
 constexpr Duration kLoadFailureExclusionTime = 30s;
 constexpr Duration kUrgentLoadFailureExclusionTime = 1s;
 
 }  // namespace
-
-FollowerSet::FollowerSet(ReplicaState& state, std::function<void(TimePoint)> listener)
-    : state_(state), listener_(std::move(listener)) {}
 
 void FollowerSet::apply_config(TimePoint now) {
   if (std::exchange(term_, state_.config.term) != state_.config.term) {
@@ -62,14 +60,14 @@ void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint no
       request.retained_workers.push_back(follower.get_endpoint().worker);
     } else if (!follower.is_gone() || search_backoff_ == Duration::zero()) {
       // The worker of a replica that is gone may be running, and may be the only one that is free.
-      request.excluded_workers.push_back(follower.get_endpoint().worker.id);
+      apply_exclusion(make_exclusion(follower, now), request);
     }
   }
   request.accepts_last_resort =
       request.is_new_match || is_urgent || request.retained_workers.size() <= max_standby_count_;
   std::erase_if(exclusions_, [&](const Exclusion& exclusion) { return now >= exclusion.end_time; });
   for (const Exclusion& exclusion : exclusions_) {
-    request.excluded_workers.push_back(exclusion.worker);
+    apply_exclusion(exclusion, request);
   }
   std::erase_if(load_failures_, [&](const LoadFailure& failure) {
     return now - failure.time >=
@@ -87,6 +85,39 @@ void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint no
       (*set)->handle_search_result(result, time);
     }
   });
+}
+
+FollowerSet::Exclusion FollowerSet::make_exclusion(const Follower& follower, TimePoint now) {
+  const WorkerEndpoint& worker = follower.get_endpoint().worker;
+  const StandbyHealth& health = follower.get_progress().health;
+  if (health.has_slow_disk && !follower.is_lost()) {
+    return {worker, ExclusionScope::kMachine, now + kSlowDiskExclusionTime};
+  }
+  const bool may_be_machine = follower.is_silent() || follower.is_blocking() || health.is_lagging;
+  return {worker, may_be_machine ? ExclusionScope::kMachineAtFirst : ExclusionScope::kWorker,
+          now + kExclusionTime};
+}
+
+void FollowerSet::apply_exclusion(const Exclusion& exclusion, StandbyRequest& request) const {
+  request.excluded_workers.push_back(exclusion.worker.id);
+  const bool is_first_search = search_backoff_ == Duration::zero();
+  if ((exclusion.scope != ExclusionScope::kWorker && is_first_search) ||
+      (exclusion.scope == ExclusionScope::kMachine && !request.is_urgent)) {
+    request.excluded_machines.push_back(exclusion.worker.machine);
+  }
+}
+
+void FollowerSet::record_worker_exit(WorkerId worker) {
+  for (const Follower& follower : followers_) {
+    if (follower.get_endpoint().worker.id == worker && follower.is_starting_game()) {
+      state_.crash_budget.record_exit(follower.get_id());
+    }
+  }
+  for (const CrashBudget::Suspect& suspect : state_.crash_budget.get_suspects()) {
+    if (suspect.endpoint.worker.id == worker) {
+      state_.crash_budget.record_exit(suspect.endpoint.id);
+    }
+  }
 }
 
 void FollowerSet::search_unused_zone(TimePoint now) {
@@ -182,29 +213,29 @@ void FollowerSet::handle_search_result(const Result<ReplicaEndpoint>& result, Ti
                                fmt::format("seeding a standby on node {}", result->worker.node));
     }
   }
-  listener_(now);
+  state_.resume(now);
 }
 
 void FollowerSet::remove_exclusion(WorkerId worker) {
   std::erase_if(exclusions_,
-                [&](const Exclusion& exclusion) { return exclusion.worker == worker; });
+                [&](const Exclusion& exclusion) { return exclusion.worker.id == worker; });
 }
 
-void FollowerSet::exclude_worker(WorkerId worker, TimePoint now) {
-  remove_exclusion(worker);
-  exclusions_.push_back({.worker = worker, .end_time = now + kExclusionTime});
+void FollowerSet::exclude_machine(const WorkerEndpoint& worker, TimePoint now) {
+  remove_exclusion(worker.id);
+  exclusions_.push_back({worker, ExclusionScope::kMachineAtFirst, now + kExclusionTime});
 }
 
 void FollowerSet::remove_spares(const std::function<bool(const Follower&)>& predicate,
                                 TimePoint now) {
-  const MatchConfig* const proposal = state_.store.get_proposal();
+  const MatchConfig* const proposal = state_.channel.get_proposal();
   std::erase_if(followers_, [&](const Follower& follower) {
     if (state_.config.has_member(follower.get_id()) ||
         (proposal != nullptr && proposal->has_member(follower.get_id())) || !predicate(follower)) {
       return false;
     }
     state_.send(follower.get_endpoint(), ConfigNotice{.is_removal = true}, 0);
-    if (follower.is_starting_game() && (follower.is_gone() || follower.is_silent())) {
+    if (follower.is_starting_game() && follower.get_liveness() >= PeerLiveness::kSilent) {
       state_.crash_budget.add_suspect(follower.get_endpoint(), now);
     }
     if (!follower.get_load_status().is_ok()) {
@@ -217,7 +248,8 @@ void FollowerSet::remove_spares(const std::function<bool(const Follower&)>& pred
            make_error(StatusCode::kUnavailable, R"(the game failed to load on node "{}")", node),
            now});
     } else if (!follower.is_fit()) {
-      exclude_worker(follower.get_endpoint().worker.id, now);
+      remove_exclusion(follower.get_endpoint().worker.id);
+      exclusions_.push_back(make_exclusion(follower, now));
     }
     return true;
   });

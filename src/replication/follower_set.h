@@ -17,8 +17,8 @@ namespace tickwire::replication {
 
 class FollowerSet {
  public:
-  // `listener` runs after the host has answered a search. `state` must outlive the set.
-  FollowerSet(ReplicaState& state, std::function<void(TimePoint now)> listener);
+  // `state` must outlive the set.
+  explicit FollowerSet(ReplicaState& state) : state_(state) {}
   FollowerSet(const FollowerSet&) = delete;
   FollowerSet& operator=(const FollowerSet&) = delete;
 
@@ -33,11 +33,14 @@ class FollowerSet {
   void search_spare(const ReplicaEndpoint* other_member, TimePoint now);
   // `id` has reported that the game crashed its node in a load or restore.
   void handle_load_crash(ReplicaId id, TimePoint now);
+  // The process of `worker` has been replaced.
+  void record_worker_exit(WorkerId worker);
   // Asks the host for a spare in a zone that no member is in. This search neither delays that of
   // `search_spare` nor affects its status, and its spare is dismissed if the members have changed.
   void search_unused_zone(TimePoint now);
-  // Keeps searches away from `worker` for a short time.
-  void exclude_worker(WorkerId worker, TimePoint now);
+  // Keeps searches away from the machine of `worker` for a short time. After a search has failed,
+  // they avoid only the worker.
+  void exclude_machine(const WorkerEndpoint& worker, TimePoint now);
   void remove_exclusion(WorkerId worker);
   // Dismisses the followers that match `predicate`, except members of the configuration and of the
   // pending proposal.
@@ -66,8 +69,15 @@ class FollowerSet {
  private:
   enum class SearchState : std::uint8_t { kIdle, kRunning, kCancelled };
 
+  enum class ExclusionScope : std::uint8_t {
+    kWorker,
+    kMachineAtFirst,  // Another worker of the machine is better than no standby.
+    kMachine,         // Its workers share the cause.
+  };
+
   struct Exclusion {
-    WorkerId worker = 0;
+    WorkerEndpoint worker;
+    ExclusionScope scope = ExclusionScope::kWorker;
     TimePoint end_time;
   };
 
@@ -77,11 +87,12 @@ class FollowerSet {
     TimePoint time;
   };
 
+  [[nodiscard]] static Exclusion make_exclusion(const Follower& follower, TimePoint now);
+  void apply_exclusion(const Exclusion& exclusion, StandbyRequest& request) const;
   void postpone_search(Status reason, TimePoint now);
   void handle_search_result(const Result<ReplicaEndpoint>& result, TimePoint now);
 
   ReplicaState& state_;
-  std::function<void(TimePoint)> listener_;
   std::vector<Follower> followers_;
   Term term_ = 0;
   std::size_t max_standby_count_ = 0;

@@ -13,18 +13,12 @@ constexpr Duration kMinProbingTime = 400ms;
 // For this long after a promotion, probes are about the previous primary: the first snapshot must
 // reach the clients, and their next message the standbys.
 constexpr Duration kProbeGraceAfterPromotion = 500ms;
-// A proposal stops the match until the store answers, so the store must have just answered a read.
-constexpr Duration kMaxStoreAnswerAge = 50ms;
-// After this long without an answer, the standbys may have a better path to the store.
-constexpr Duration kMaxStoreSilence = 400ms;
-// The same for a drain, during which the match plays. It outlasts an election of the store.
-constexpr Duration kMaxStoreSilenceInDrain = 2s;
-constexpr Duration kDrainPollInterval = 1s;
+// A proposal stops the match until it is decided, so a quorum must have just answered a read.
+constexpr Duration kMaxQuorumAnswerAge = 50ms;
 constexpr Duration kRetryInterval = 500ms;
 constexpr std::uint64_t kLoadSpreadPermille = 200;
 // A handover that can wait does so until it would cost no client a snapshot: a leaving primary for
-// up to this long, with its stagger, and a requested one until the request lapses. The rest of the
-// 2 s in which clients must resume covers an election of the store during the handover.
+// up to this long, with its stagger, and a requested one until the request lapses.
 constexpr Duration kMaxDeferral = 700ms;
 constexpr Duration kMaxShortStall = 50ms;  // One tick at the lowest tick rate.
 // From a standby's listing until distant clients have heard of it and have connected to it.
@@ -45,42 +39,14 @@ bool is_urgent(HandoverReason reason) {
 }  // namespace
 
 bool Handover::is_active() const {
-  const MatchConfig* const proposal = state_.store.get_proposal();
+  const MatchConfig* const proposal = state_.channel.get_proposal();
   return successor_id_ != 0 || (proposal != nullptr && proposal->primary.id != state_.get_id());
 }
 
-bool Handover::is_blocked_by_store(TimePoint now) const {
-  if (drain_silence_start_ <= now - kMaxStoreSilenceInDrain) {
-    return std::ranges::any_of(followers_, [&](const Follower& follower) {
-      return followers_.is_listed(follower) && follower.can_lead() &&
-             !follower.get_progress().health.is_catching_up;
-    });
-  }
-  return probed_since_ &&
-         now - *probed_since_ >= state_.probe_backoff.scale(kMinProbingTime) + kMaxStoreSilence &&
-         !state_.store.has_answered_since(now - kMaxStoreSilence) && !list_successors(now).empty();
-}
-
-// Without a replacement, a takeover by a leaving standby would only return the match to this
-// worker.
-bool Handover::has_pending_drain() const {
-  const bool has_replacement = std::ranges::count_if(followers_, &Follower::is_promotable) > 1;
-  const auto awaits_removal = [&](const Follower& follower) {
-    const FollowerProgress& progress = follower.get_progress();
-    return followers_.is_listed(follower) && progress.health.is_leaving &&
-           (has_replacement || progress.seal_time);
-  };
-  return !state_.log.get_last_position().is_final &&
-         (state_.is_leaving || std::ranges::any_of(followers_, awaits_removal));
-}
-
 void Handover::update(TimePoint now) {
-  drain_silence_start_ = has_pending_drain() && !state_.store.poll_availability(kDrainPollInterval)
-                             ? std::min(drain_silence_start_, now)
-                             : kNever;
   const std::optional<HandoverReason> reason = update_reason(now);
   reason_since_ = !reason && !state_.is_leaving ? kNever : std::min(reason_since_, now);
-  if (state_.store.get_proposal() == nullptr) {
+  if (state_.channel.get_proposal() == nullptr) {
     if (successor_id_ == 0 && reason && now >= next_attempt_time_) {
       start(*reason, now);
     }
@@ -177,14 +143,12 @@ Follower* Handover::select_successor(TimePoint now) {
   return successor;
 }
 
-// Returns whether the store has just answered, and reads the key if not.
-bool Handover::poll_store(TimePoint now) {
-  state_.store.refresh(kMaxStoreAnswerAge, now);
-  return state_.store.has_answered_since(now - kMaxStoreAnswerAge);
+bool Handover::poll_quorum(TimePoint now) {
+  return state_.channel.poll_quorum(kMaxQuorumAnswerAge, now);
 }
 
 // Returns whether a handover that starts now would stop the match only briefly. It takes a round
-// trip to the successor, one to the store, and a message to the successor. A client whose address
+// trip to the successor, two to the voters, and a message to the successor. A client whose address
 // the successor lacks loses several round trips, so even unsaved events wait for that.
 bool Handover::poll_short_stall(const Follower& successor, TimePoint now) {
   if (successor.get_progress().health.is_missing_clients) {
@@ -193,12 +157,12 @@ bool Handover::poll_short_stall(const Follower& successor, TimePoint now) {
   const Duration path_time = successor.get_round_trip_time() * 3 / 2;
   // Waiting does not shorten the path to the successor.
   if (!is_optional() && (state_.unsaved_events.is_delayed(now) || path_time > kMaxShortStall)) {
-    return poll_store(now);
+    return poll_quorum(now);
   }
-  if (now < next_measurement_time_ || !poll_store(now)) {
+  if (now < next_measurement_time_ || !poll_quorum(now)) {
     return false;
   }
-  if (state_.store.get_latency() + path_time > kMaxShortStall) {
+  if (2 * state_.channel.get_monitor().get_round_trip_time() + path_time > kMaxShortStall) {
     // Reading on until one answer happens to be quick would predict nothing.
     next_measurement_time_ = now + kRetryInterval;
     return false;
@@ -211,11 +175,7 @@ void Handover::start(HandoverReason reason, TimePoint now) {
   is_deferrable_ = is_deferrable(reason, now);
   Follower* const successor = select_successor(now);
   if (successor == nullptr ||
-      !(is_deferrable_ ? poll_short_stall(*successor, now) : poll_store(now))) {
-    return;
-  }
-  if (!state_.store.accepts_writes()) {
-    next_attempt_time_ = now + kRetryInterval;
+      !(is_deferrable_ ? poll_short_stall(*successor, now) : poll_quorum(now))) {
     return;
   }
   if (reason == HandoverReason::kClientsUnreachable) {
@@ -263,7 +223,7 @@ void Handover::propose_when_caught_up(TimePoint now) {
     proposal.standbys.push_back(state_.options.endpoint);
   }
   proposal.min_tick = last_tick;
-  state_.propose(std::move(proposal), now);
+  state_.channel.propose(std::move(proposal), now);
 }
 
 }  // namespace tickwire::replication

@@ -19,9 +19,6 @@ class Handover {
 
   // True while this primary must not tick: it waits for its successor, or for the proposal.
   [[nodiscard]] bool is_active() const;
-  // True if the clients do not reach this primary or a member is leaving, and only the store's
-  // silence prevents a change of the record.
-  [[nodiscard]] bool is_blocked_by_store(TimePoint now) const;
   [[nodiscard]] bool is_awaiting(const Follower& follower) const {
     return follower.get_id() == successor_id_;
   }
@@ -29,14 +26,13 @@ class Handover {
  private:
   // Returns why this primary should hand over, if it should.
   std::optional<HandoverReason> update_reason(TimePoint now);
-  [[nodiscard]] bool has_pending_drain() const;
   [[nodiscard]] bool is_eligible(const Follower& follower, TimePoint now) const;
   Follower* select_successor(TimePoint now);
   [[nodiscard]] bool is_optional() const {
     return is_requested_ && request_.reason == HandoverReason::kHighLoad;
   }
   [[nodiscard]] bool is_deferrable(HandoverReason reason, TimePoint now) const;
-  [[nodiscard]] bool poll_store(TimePoint now);
+  [[nodiscard]] bool poll_quorum(TimePoint now);
   [[nodiscard]] bool poll_short_stall(const Follower& successor, TimePoint now);
   void start(HandoverReason reason, TimePoint now);
   void propose_when_caught_up(TimePoint now);
@@ -48,10 +44,9 @@ class Handover {
   TimePoint first_tick_time_;  // Of this primary.
   std::optional<TimePoint> probed_since_;
   TimePoint reason_since_ = kNever;
-  TimePoint drain_silence_start_ = kNever;  // Of the store, while a member is leaving.
-  bool is_deferrable_ = false;              // Both as of the start of the handover.
+  bool is_deferrable_ = false;  // Both as of the start of the handover.
   bool is_urgent_ = false;
-  TimePoint next_measurement_time_ = TimePoint::min();  // Of the store's latency.
+  TimePoint next_measurement_time_ = TimePoint::min();  // Of the voters' round trip.
   Tick updated_tick_ = 0;                               // The last tick at the previous update.
   ReplicaId successor_id_ = 0;                          // Set while the successor catches up.
   HandoverRequest request_{.deadline = TimePoint::min()};

@@ -12,9 +12,9 @@ namespace {
 constexpr std::uint8_t kFormatVersion = 2;  // Version 1 was JSON, and only the importer reads it.
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 53;  // Exact in every JSON reader.
 constexpr std::array<std::string_view, 4> kPhaseNames{"running", "ended", "aborted", "unresolved"};
-constexpr std::array<std::string_view, 10> kAbortCauseNames{
-    "none",       "unknown",    "requested",     "game_error",   "game_crash",
-    "load_crash", "divergence", "replicas_lost", "no_successor", "quorum_lost"};
+constexpr std::array<std::string_view, 11> kAbortCauseNames{
+    "none",       "unknown",       "requested",    "game_error",  "game_crash",  "load_crash",
+    "divergence", "replicas_lost", "no_successor", "quorum_lost", "disk_failure"};
 
 const VoterEndpoint* find_endpoint(const std::vector<VoterEndpoint>& endpoints, VoterId id) {
   const auto endpoint = std::ranges::find(endpoints, id, &VoterEndpoint::id);

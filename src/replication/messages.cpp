@@ -7,7 +7,7 @@
 namespace tickwire::replication {
 namespace {
 
-constexpr std::uint8_t kProtocolVersion = 5;
+constexpr std::uint8_t kProtocolVersion = 6;
 // These bounds keep the arithmetic on received values from overflowing.
 constexpr std::uint64_t kMaxPosition = std::uint64_t{1} << 52;
 constexpr Duration kMaxMatchTime = std::chrono::years(10);
@@ -22,13 +22,15 @@ bool is_valid_chunk(const SeedChunkMessage& chunk) {
 }
 
 bool is_valid_body(const MessageBody& body) {
-  return std::visit(Overloaded{[](const StreamMessage& stream) {
-                                 return stream.match_time >= -kMaxMatchTime &&
-                                        stream.match_time <= kMaxMatchTime;
-                               },
-                               [](const SeedChunkMessage& chunk) { return is_valid_chunk(chunk); },
-                               [](const auto& /*other*/) { return true; }},
-                    body);
+  return std::visit(
+      Overloaded{
+          [](const StreamMessage& stream) {
+            return stream.match_time >= -kMaxMatchTime && stream.match_time <= kMaxMatchTime;
+          },
+          [](const SeedChunkMessage& chunk) { return is_valid_chunk(chunk); },
+          [](const CreationNotice& notice) { return validate_match_config(notice.config).is_ok(); },
+          [](const auto& /*other*/) { return true; }},
+      body);
 }
 
 }  // namespace

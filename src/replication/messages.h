@@ -37,7 +37,7 @@ struct StreamMessage {
   Duration match_time{};               // Since tick 0, at the expected time of arrival.
   std::uint64_t schedule_version = 0;  // Changes when the time of tick 0 is moved.
   int crash_count = 0;                 // See CrashBudget.
-  // The primary is alive, but can neither serve the match nor hand it over.
+  // The primary has run the last tick, and gets no acknowledgement for it.
   bool requests_takeover = false;
 
   TICKWIRE_FIELDS(term, sequence, offset, sent_offset, slice, hints, last_tick, replicated_tick,
@@ -53,23 +53,23 @@ struct StandbyHealth {
   bool has_load_failed = false;   // The cause of `is_diverged`.
   EventSequence first_event = 1;  // See Replica::set_first_event.
   bool is_leaving = false;
-  bool is_lagging = false;  // In simulation or on disk.
+  bool is_lagging = false;     // In simulation or on disk.
+  bool has_slow_disk = false;  // The cause of `is_lagging`.
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;  // It could not send to every client at once.
   bool has_spare = false;           // It is taking over, and prepares a standby of its own.
   StandbyRank rank;
 
   TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, is_catching_up, has_load_failed,
-                  first_event, is_leaving, is_lagging, is_probed_by_clients, is_missing_clients,
-                  has_spare, rank)
+                  first_event, is_leaving, is_lagging, has_slow_disk, is_probed_by_clients,
+                  is_missing_clients, has_spare, rank)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.
 struct AckMessage {
   Term term = 0;
   std::uint64_t sequence = 0;
-  bool is_sealed = false;            // The standby refuses `term`, and this releases nothing.
-  bool has_active_proposal = false;  // It may have committed, and the standby has not withdrawn it.
+  bool is_sealed = false;                  // The standby refuses `term`, and this releases nothing.
   std::vector<LogRange> missing_ranges{};  // Before the `sent_offset` of that message.
   LogOffset end_offset = 0;
   Tick last_tick = 0;
@@ -77,8 +77,8 @@ struct AckMessage {
   Tick durable_tick = 0;
   StandbyHealth health;
 
-  TICKWIRE_FIELDS(term, sequence, is_sealed, has_active_proposal, missing_ranges, end_offset,
-                  last_tick, simulated_tick, durable_tick, health)
+  TICKWIRE_FIELDS(term, sequence, is_sealed, missing_ranges, end_offset, last_tick, simulated_tick,
+                  durable_tick, health)
 };
 
 struct SeedChunkMessage {
@@ -188,16 +188,22 @@ struct ExecutionNotice {
   TICKWIRE_FIELDS(term, tick, sequence, input)
 };
 
+// From a creator to its standbys: the first record, which is decided once it is registered.
+struct CreationNotice {
+  MatchConfig config;
+
+  TICKWIRE_FIELDS(config)
+};
+
 using MessageBody =
     std::variant<StreamMessage, AckMessage, SeedChunkMessage, SeedAckMessage, TakeoverQuery,
                  TakeoverReply, ConfigNotice, CrashNotice, StallNotice, ExitNotice, SeedQuery,
-                 SeedStatus, LoadCrashNotice, ExecutionNotice>;
+                 SeedStatus, LoadCrashNotice, ExecutionNotice, CreationNotice>;
 
 struct ReplicaMessage {
   ReplicaId sender = 0;
   Revision revision = 0;  // Of the newest configuration that the sender knows.
-  // That configuration, if the receiver may not know it. It is committed, so whoever receives it
-  // may act as if it had read the store.
+  // That configuration, if the receiver may not know it. It is decided and publishable.
   std::optional<MatchConfig> config;
   MessageBody body;
 

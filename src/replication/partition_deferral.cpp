@@ -65,7 +65,7 @@ bool should_defer_replacement(const ReplicaState& state, const FollowerSet& foll
   for (const ReplicaEndpoint& standby : standbys) {
     const Follower& follower = *followers.find(standby.id);
     // A takeover needs every listed standby.
-    if (!follower.is_silent() || follower.is_gone()) {
+    if (!follower.is_silent()) {
       return false;
     }
     silence_start = std::max(silence_start, follower.get_silence_start());

@@ -14,11 +14,12 @@ Primary::Primary(ReplicaState& state, FollowerSet& followers, const MatchConfig&
       followers_(followers),
       reconfiguration_(state, followers),
       handover_(state, followers),
+      witnesses_(state),
       update_time_(now) {
   state_.log.drop_incomplete_frames();
   state_.requests_takeover = false;
   followers_.apply_config(now);
-  record_listings(previous, now);
+  record_member_changes(previous, now);
 }
 
 void Primary::handle_config(const MatchConfig& previous, TimePoint now) {
@@ -35,14 +36,20 @@ void Primary::handle_config(const MatchConfig& previous, TimePoint now) {
   followers_.remove_spares(
       [&](const Follower& follower) { return previous.has_member(follower.get_id()); }, now);
   followers_.apply_config(now);
-  record_listings(previous, now);
+  record_member_changes(previous, now);
 }
 
-void Primary::record_listings(const MatchConfig& previous, TimePoint now) {
+void Primary::record_member_changes(const MatchConfig& previous, TimePoint now) {
   for (Follower& follower : followers_) {
     if (followers_.is_listed(follower) && previous.term != 0 &&
         !previous.has_member(follower.get_id())) {
       follower.set_listing_time(now);
+    }
+  }
+  for (const VoterEndpoint& voter : previous.list_voters()) {
+    if (previous.term != 0 && previous.has_member(voter.id) &&
+        !state_.config.has_member(voter.id)) {
+      witnesses_.exclude_machine(voter.worker.machine, now);
     }
   }
 }
@@ -55,11 +62,16 @@ void Primary::update(TimePoint now) {
     reconfiguration_.update(now);
   }
   handover_.update(now);
+  // A new revision would restart a takeover.
+  if (!handover_.is_active() && !has_sealed_follower() && !state_.is_end_saved()) {
+    witnesses_.repair_witnesses(now);
+  }
+  state_.channel.get_monitor().send_periodic_messages(
+      /*is_releasing=*/now - state_.release_time < state_.options.failure_timeout, now);
   // After the last frame, the standbys cannot notice from a stall that this primary hears nothing.
-  const bool is_end_stalled = state_.log.get_last_position().is_final &&
-                              state_.saved_tick < state_.log.get_last_tick() &&
-                              !has_following_standby();
-  state_.requests_takeover = is_end_stalled || handover_.is_blocked_by_store(now);
+  state_.requests_takeover = state_.log.get_last_position().is_final &&
+                             state_.saved_tick < state_.log.get_last_tick() &&
+                             !has_following_standby();
 
   const bool is_unreplicated = state_.replicated_tick < state_.log.get_last_tick();
   for (Follower& follower : followers_) {
@@ -81,14 +93,8 @@ TimePoint Primary::get_next_deadline() const {
 bool Primary::can_append_frame() const {
   const LogPosition last = state_.log.get_last_position();
   return state_.simulated_tick == last.tick && !last.is_final && !state_.is_diverged &&
-         !abort_reason_ && !handover_.is_active() && !is_replication_window_full(state_) &&
-         !is_fenced_by_seal() && !are_all_followers_unreachable() && !is_finishing();
-}
-
-// After the loss of the record, an abort can replace a handover that may have committed.
-bool Primary::is_finishing() const {
-  const MatchConfig* const proposal = state_.store.get_proposal();
-  return proposal != nullptr && proposal->phase != MatchPhase::kRunning;
+         !abort_request_ && !handover_.is_active() && !is_replication_window_full(state_) &&
+         !is_fenced_by_seal() && !are_all_followers_unreachable();
 }
 
 bool Primary::has_following_standby() const {
@@ -101,16 +107,20 @@ bool Primary::has_following_standby() const {
 // Its ticks cannot be released in this term, and an input that crashes the game would take both
 // this node and the successor's.
 bool Primary::is_fenced_by_seal() const {
-  const auto has_sealed = [](const Follower& follower) {
+  return has_sealed_follower() && !has_following_standby();
+}
+
+bool Primary::has_sealed_follower() const {
+  return std::ranges::any_of(followers_, [](const Follower& follower) {
     return follower.get_progress().seal_time.has_value();
-  };
-  return std::ranges::any_of(followers_, has_sealed) && !has_following_standby();
+  });
 }
 
 // No standby would get its crash notice, so an input that crashes the game would take two nodes.
 bool Primary::are_all_followers_unreachable() const {
   return followers_.size() > 0 && std::ranges::all_of(followers_, [](const Follower& follower) {
-           return follower.is_overdue() || !follower.has_log_position();
+           return follower.get_liveness() != PeerLiveness::kResponsive ||
+                  !follower.has_log_position();
          });
 }
 
@@ -123,9 +133,9 @@ void Primary::append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, Tim
   }
 }
 
-void Primary::request_abort(std::string reason) {
-  if (!abort_reason_) {
-    abort_reason_ = std::move(reason);
+void Primary::request_abort(AbortRequest request) {
+  if (!abort_request_) {
+    abort_request_ = std::move(request);
   }
 }
 
@@ -136,38 +146,56 @@ void Primary::propose_finish_if_due(TimePoint now) {
            health.diverged_tick == 0;
   };
   if (state_.is_diverged && std::ranges::none_of(followers_, may_succeed)) {
-    request_abort("no replica can reproduce the match's frames");
+    request_abort({AbortCause::kDivergence, "no replica can reproduce the match's frames"});
   }
-  // A silent standby, or a suspect of the crash budget, may still return.
+  // A silent standby may still return.
   if (state_.config.standby_count > 0 && std::ranges::all_of(followers_, &Follower::is_lost) &&
       !state_.log.get_last_position().is_final &&
       ((state_.crash_budget.is_exhausted() &&
         std::ranges::all_of(followers_, &Follower::is_gone)) ||
        now - state_.release_time >= kUnreachableTimeout)) {
-    if (const Status status = followers_.check_crash_budget(); !status.is_ok()) {
-      request_abort(status.get_message());
+    if (const Status status = state_.crash_budget.check_confirmed_losses(); !status.is_ok()) {
+      request_abort({AbortCause::kLoadCrash, status.get_message()});
     }
   }
-  if (state_.store.get_proposal() != nullptr) {
+  if (state_.channel.get_proposal() != nullptr) {
     return;
   }
-  const LogPosition last = state_.log.get_last_position();
-  if (last.is_final && state_.saved_tick == last.tick) {
-    state_.propose_finish(MatchPhase::kEnded, {}, now);
-  } else if (abort_reason_) {
-    state_.propose_finish(MatchPhase::kAborted, *abort_reason_, now);
+  if (state_.is_end_saved()) {
+    state_.propose_end_when_linked(now);
+  } else if (abort_request_) {
+    state_.propose_abort(*abort_request_, now);
   }
 }
 
-// A primary that no standby follows may have been replaced, which only the store can tell.
+// A primary that no standby follows may have been replaced, which the voters can tell.
 void Primary::check_for_successor(TimePoint now) {
-  // The same urgent request decides a pending proposal that keeps ticks from being released.
-  const bool is_stalled_by_proposal = state_.store.get_proposal() != nullptr &&
-                                      state_.log.get_last_tick() - state_.replicated_tick >
-                                          state_.count_ticks(2 * state_.options.failure_timeout);
-  if (is_stalled_by_proposal || (state_.config.standby_count > 0 && !has_following_standby())) {
-    state_.store.refresh(2 * state_.options.failure_timeout, now);
+  if (state_.config.standby_count > 0 && !has_following_standby()) {
+    state_.channel.poll_quorum(2 * state_.options.failure_timeout, now);
   }
+}
+
+std::vector<ReplicaEndpoint> Primary::list_ready_standbys() const {
+  std::vector<ReplicaEndpoint> standbys;
+  for (const Follower& follower : followers_) {
+    if (followers_.is_listed(follower) && follower.can_lead()) {
+      standbys.push_back(follower.get_endpoint());
+    }
+  }
+  return standbys;
+}
+
+int Primary::count_live_voters() const {
+  const VoterMonitor& monitor = state_.channel.get_monitor();
+  int count = 1;
+  for (const VoterMonitor::Peer& peer : monitor.get_peers()) {
+    const Follower* const follower = followers_.find(peer.endpoint.id);
+    const PeerLiveness liveness = follower != nullptr
+                                      ? follower->get_liveness()
+                                      : monitor.get_liveness(peer.endpoint.id, update_time_);
+    count += liveness < PeerLiveness::kSilent ? 1 : 0;
+  }
+  return count;
 }
 
 bool Primary::has_promotable_standby() const {

@@ -3,6 +3,7 @@
 
 #include "replication/handover.h"
 #include "replication/reconfiguration.h"
+#include "replication/witness_selector.h"
 
 namespace tickwire::replication {
 
@@ -19,9 +20,12 @@ class Primary {
 
   [[nodiscard]] bool can_append_frame() const;
   void append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, TimePoint now);
-  void request_abort(std::string reason);
+  void request_abort(AbortRequest request);
   Handover& get_handover() { return handover_; }
   [[nodiscard]] bool has_ready_standby() const;
+  [[nodiscard]] std::vector<ReplicaEndpoint> list_ready_standbys() const;
+  [[nodiscard]] int count_live_voters() const;
+  [[nodiscard]] int get_desired_voter_count() const { return witnesses_.get_desired_voter_count(); }
   [[nodiscard]] bool is_yielding() const {
     return is_fenced_by_seal() && (state_.requests_takeover || reconfiguration_.is_yielding());
   }
@@ -39,8 +43,8 @@ class Primary {
   [[nodiscard]] bool has_following_standby() const;
   [[nodiscard]] bool is_fenced_by_seal() const;
   [[nodiscard]] bool are_all_followers_unreachable() const;
-  [[nodiscard]] bool is_finishing() const;
-  void record_listings(const MatchConfig& previous, TimePoint now);
+  [[nodiscard]] bool has_sealed_follower() const;
+  void record_member_changes(const MatchConfig& previous, TimePoint now);
   void propose_finish_if_due(TimePoint now);
   void check_for_successor(TimePoint now);
   void report_protection();
@@ -49,7 +53,8 @@ class Primary {
   FollowerSet& followers_;
   Reconfiguration reconfiguration_;
   Handover handover_;
-  std::optional<std::string> abort_reason_;
+  WitnessSelector witnesses_;
+  std::optional<AbortRequest> abort_request_;
   bool is_completion_unreported_ = false;
   bool was_protected_ = true;
   TimePoint update_time_;

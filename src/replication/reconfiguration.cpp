@@ -26,7 +26,7 @@ constexpr Duration kMaxZoneSearchInterval = 15s;
 }  // namespace
 
 std::span<const ReplicaEndpoint> Reconfiguration::get_next_standbys() const {
-  const MatchConfig* const proposal = state_.store.get_proposal();
+  const MatchConfig* const proposal = state_.channel.get_proposal();
   return proposal != nullptr ? proposal->standbys : intended_standbys_;
 }
 
@@ -59,14 +59,14 @@ void Reconfiguration::update(TimePoint now) {
     return;
   }
   update_spares(now);
-  // A stalled match must not wait for a read of the store once its spare is ready.
+  // A stalled match must not wait for a quorum read once its spare is ready.
   if (followers_.size() > state_.config.standbys.size() && are_all_standbys_lost()) {
-    state_.store.poll_availability(state_.options.failure_timeout / 2);
+    state_.channel.poll_quorum(state_.options.failure_timeout / 2, now);
   }
 
   const TimePoint seal_time = get_first_seal_time();
   const bool is_reelection = seal_time != kNever;
-  if (state_.store.get_proposal() != nullptr ||
+  if (state_.channel.get_proposal() != nullptr ||
       (is_reelection && !is_reelection_due(seal_time, now))) {
     return;
   }
@@ -74,16 +74,14 @@ void Reconfiguration::update(TimePoint now) {
   if (standbys.empty() || (standbys == state_.config.standbys && !is_reelection)) {
     return;
   }
-  // A pending removal makes the match depend on the other standby until the store answers, even if
-  // the removed one returns. And if this primary only receives nothing, its write would commit, and
-  // take the match from healthy standbys that are about to take over.
+  // A pending removal makes the match depend on the other standby until a quorum answers, even if
+  // the removed one returns.
   const bool removes_standby =
       std::ranges::any_of(state_.config.standbys, [&](const ReplicaEndpoint& standby) {
         return std::ranges::find(standbys, standby) == standbys.end();
       });
   if (!is_reelection && removes_standby &&
-      !(state_.store.poll_availability(state_.options.failure_timeout) &&
-        state_.store.accepts_writes())) {
+      !state_.channel.poll_quorum(state_.options.failure_timeout, now)) {
     return;
   }
   if (removes_standby && should_defer_replacement(state_, followers_, standbys, now)) {
@@ -107,7 +105,7 @@ void Reconfiguration::update(TimePoint now) {
   state_.host.report_proposal(proposal,
                               fmt::format("proposing term {} with {} of {} standbys", proposal.term,
                                           proposal.standbys.size(), proposal.standby_count));
-  state_.propose(std::move(proposal), now);
+  state_.channel.propose(std::move(proposal), now);
 }
 
 // Each wait is one to two intervals, so that the matches do not all move when a zone returns.

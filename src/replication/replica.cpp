@@ -42,13 +42,13 @@ class Replica::Implementation : public RoleMachine {
   }
 };
 
-Replica::Replica(ReplicaOptions options, ReplicaHost& host, StoreClient& store, TimePoint now)
-    : implementation_(std::make_unique<Implementation>(std::move(options), host, store, now)) {}
+Replica::Replica(ReplicaOptions options, ReplicaHost& host, Voter& voter, TimePoint now)
+    : implementation_(std::make_unique<Implementation>(std::move(options), host, voter, now)) {}
 
 Replica::~Replica() = default;
 
-void Replica::create_match(const MatchConfig& config, TimePoint now) {
-  implementation_->start_creation(config, now);
+void Replica::create_match(const RecordIdentity& identity, TimePoint now) {
+  implementation_->start_creation(identity, now);
   implementation_->update(now);
 }
 
@@ -86,15 +86,22 @@ void Replica::handle_replica_gone(ReplicaId id, TimePoint now) {
 }
 
 void Replica::handle_worker_gone(WorkerId id, TimePoint now) {
-  implementation_->handle_gone(
-      [id](const ReplicaEndpoint& replica) { return replica.worker.id == id; });
+  implementation_->handle_worker_gone(id, nullptr);
   implementation_->update(now);
 }
 
-void Replica::refresh_record(TimePoint now) {
-  if (get_role() == ReplicaRole::kPrimary) {
-    implementation_->get_state().store.refresh(-1ns, now);
-  }
+void Replica::handle_worker_successor(WorkerId id, const WorkerEndpoint& successor, TimePoint now) {
+  implementation_->handle_worker_gone(id, &successor);
+  implementation_->update(now);
+}
+
+void Replica::start_quorum_read(TimePoint now) {
+  implementation_->get_state().channel.start_confirmation(now);
+  implementation_->update(now);
+}
+
+bool Replica::is_confirmed_since(TimePoint time) const {
+  return implementation_->get_state().channel.is_confirmed_since(time);
 }
 
 void Replica::handle_timeout(TimePoint now) { implementation_->update(now); }
@@ -211,8 +218,12 @@ std::vector<Successor> Replica::list_successors(TimePoint now) const {
                             : primary->get_handover().list_successors(now);
 }
 
-void Replica::abort_match(std::string reason, TimePoint now) {
-  implementation_->require_primary().request_abort(std::move(reason));
+void Replica::abort_match(AbortCause cause, std::string reason, TimePoint now) {
+  if (Primary* const primary = implementation_->get_primary()) {
+    primary->request_abort({cause, std::move(reason)});
+  } else if (Standby* const standby = implementation_->get_standby()) {
+    standby->request_abort({cause, std::move(reason)});
+  }
   implementation_->update(now);
 }
 
@@ -301,6 +312,23 @@ bool Replica::is_yielding() const {
 bool Replica::has_promotable_standby() const {
   const Primary* const primary = implementation_->get_primary();
   return primary != nullptr && primary->has_ready_standby();
+}
+
+std::vector<ReplicaEndpoint> Replica::list_promotable_standbys() const {
+  const Primary* const primary = implementation_->get_primary();
+  return primary == nullptr ? std::vector<ReplicaEndpoint>() : primary->list_ready_standbys();
+}
+
+bool Replica::is_unresolved() const { return implementation_->is_unresolved(); }
+
+int Replica::count_live_voters() const {
+  const Primary* const primary = implementation_->get_primary();
+  return primary == nullptr ? 0 : primary->count_live_voters();
+}
+
+int Replica::get_desired_voter_count() const {
+  const Primary* const primary = implementation_->get_primary();
+  return primary == nullptr ? 0 : primary->get_desired_voter_count();
 }
 
 }  // namespace tickwire

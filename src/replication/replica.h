@@ -236,6 +236,7 @@ class Replica {
   // True on a primary with a listed standby that could take over now: it answers, has not
   // diverged, and has its game.
   [[nodiscard]] bool has_promotable_standby() const;
+  [[nodiscard]] std::vector<ReplicaEndpoint> list_promotable_standbys() const;
   // True for a primary whose standbys are sealed at its request, or because its frames do not reach
   // them. Its worker may then host the candidate's spare, whose frames go in the other direction.
   [[nodiscard]] bool is_yielding() const;

@@ -5,32 +5,18 @@
 namespace tickwire::replication {
 namespace {
 
-StorePriority get_priority(const MatchConfig& current, const MatchConfig& proposal) {
-  if (current.term == 0) {
-    return StorePriority::kMembership;  // A creation.
-  }
-  const auto retained_count = std::ranges::count_if(
-      current.standbys,
-      [&](const ReplicaEndpoint& standby) { return proposal.has_member(standby.id); });
-  if (proposal.phase != MatchPhase::kRunning) {
-    return StorePriority::kMaintenance;
-  }
-  if (proposal.term > current.term || retained_count == 0) {
-    return StorePriority::kFailover;
-  }
-  // A takeover needs every listed standby, so a removal must not wait.
-  return retained_count < std::ssize(current.standbys) ? StorePriority::kMembership
-                                                       : StorePriority::kMaintenance;
-}
+constexpr Duration kLinkTimeout = 10s;
 
 }  // namespace
 
 ReplicaState::ReplicaState(ReplicaOptions replica_options, ReplicaHost& replica_host,
-                           StoreClient& store_client, ConfigChannel::Listener store_listener,
+                           Voter& replica_voter, std::function<void(TimePoint)> resume_replica,
                            TimePoint now)
     : options(std::move(replica_options)),
       host(replica_host),
-      store(options.match_id, store_client, std::move(store_listener)),
+      voter(replica_voter),
+      resume(std::move(resume_replica)),
+      channel(voter, host, options.failure_timeout),
       pause_detector(options.failure_timeout),
       release_time(now),
       start_time(now) {
@@ -41,33 +27,69 @@ void ReplicaState::send(const ReplicaEndpoint& destination, const MessageBody& b
                         Revision known_revision) {
   ReplicaMessage message{.sender = get_id(), .revision = revision, .body = body};
   if (known_revision < revision) {
-    message.config = committed_config.value_or(config);
+    message.config = config;
   }
   encode_message(message, message_buffer_);
   host.send_message(destination, message_buffer_);
 }
 
-void ReplicaState::propose(MatchConfig proposal, TimePoint now) {
-  proposal.attempt_id = host.get_entropy().draw_id();
-  const StorePriority priority = get_priority(config, proposal);
-  const bool is_handover = proposal.term > config.term && proposal.primary.id != get_id();
-  store.propose(config, std::move(proposal), priority, is_handover, now);
+void ReplicaState::propose_end_when_linked(TimePoint now) {
+  link_timeout_time_ = std::min(link_timeout_time_, now + kLinkTimeout);
+  if (channel.is_linked()) {
+    MatchOutcome outcome;
+    outcome.phase = MatchPhase::kEnded;
+    outcome.is_abandoned = host.is_abandoned();
+    propose_outcome(std::move(outcome), now);
+    return;
+  }
+  channel.get_monitor().send_periodic_messages(/*is_releasing=*/false, now);
+  // Only time in which the voters answer shows that their disks are the cause.
+  channel.poll_quorum(kMaxLag / 4, now);
+  if (!channel.has_answered_since(now - kMaxLag)) {
+    link_timeout_time_ = kNever;
+  } else if (now >= link_timeout_time_) {
+    propose_abort({AbortCause::kDiskFailure, "the voters could not fsync the match's records"},
+                  now);
+  }
 }
 
-void ReplicaState::propose_finish(MatchPhase phase, std::string reason, TimePoint now) {
-  MatchConfig proposal = config;
-  proposal.phase = phase;
-  proposal.end_reason = std::move(reason);
-  proposal.end_time = host.get_wall_time();
-  if (phase == MatchPhase::kEnded) {
-    proposal.min_tick = log.get_last_tick();
-    // The holder of a former replica's copy cannot tell a last frame of an earlier term from that
-    // of a deposed primary.
-    if (const Term term = host.get_last_frame_term(); term != 0 && term < config.term) {
-      proposal.complete_position = {term, proposal.min_tick};
-    }
+void ReplicaState::propose_abort(const AbortRequest& request, TimePoint now) {
+  MatchOutcome outcome;
+  outcome.phase = MatchPhase::kAborted;
+  outcome.abort_cause = request.cause;
+  outcome.end_reason = request.reason.substr(0, kMaxEndReasonBytes);
+  propose_outcome(std::move(outcome), now);
+}
+
+void ReplicaState::propose_outcome(MatchOutcome outcome, TimePoint now) {
+  const bool has_ended = outcome.phase == MatchPhase::kEnded;
+  outcome.end_time = host.get_wall_time();
+  if (const Term term = host.get_last_frame_term();
+      term != 0 && (has_ended || config.primary.id == get_id())) {
+    outcome.complete_position = {term, log.get_last_tick()};
   }
-  propose(std::move(proposal), now);
+  MatchConfig proposal = config;
+  static_cast<MatchOutcome&>(proposal) = std::move(outcome);
+  proposal.min_tick = has_ended ? log.get_last_tick() : config.min_tick;
+  channel.propose(std::move(proposal), now);
+}
+
+void ReplicaState::register_match(const MatchConfig& first_config) {
+  if (self_ != nullptr) {
+    return;
+  }
+  self_ = std::make_shared<ReplicaState*>(this);
+  host.register_match({first_config, 1}, [self = std::weak_ptr(self_), first_config](
+                                             const Status& status, TimePoint now) {
+    if (const auto pointer = self.lock()) {
+      ReplicaState& state = **pointer;
+      state.registration_status = status;
+      if (status.is_ok()) {
+        state.voter.store_if_newer(first_config, 1, now);
+      }
+      state.resume(now);
+    }
+  });
 }
 
 void ReplicaState::seal(Term term) {
@@ -81,6 +103,7 @@ void ReplicaState::advance_replicated_tick(Tick tick, TimePoint now) {
   if (tick > replicated_tick) {
     replicated_tick = tick;
     release_time = now;
+    voter.record_release(now);
   }
 }
 

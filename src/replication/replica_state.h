@@ -2,30 +2,39 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 
+#include "replication/consensus/config_channel.h"
 #include "replication/crash_budget.h"
 #include "replication/detection.h"
 #include "replication/execution_trace.h"
 #include "replication/messages.h"
-#include "replication/store/config_channel.h"
 
 namespace tickwire::replication {
 
 // As `known_revision`: never attach the configuration.
 inline constexpr Revision kAnyRevision = ~Revision{0};
 
+struct AbortRequest {
+  AbortCause cause = AbortCause::kNone;
+  std::string reason;
+};
+
 class ReplicaState {
  public:
-  ReplicaState(ReplicaOptions replica_options, ReplicaHost& replica_host, StoreClient& store_client,
-               ConfigChannel::Listener store_listener, TimePoint now);
+  ReplicaState(ReplicaOptions replica_options, ReplicaHost& replica_host, Voter& replica_voter,
+               std::function<void(TimePoint now)> resume_replica, TimePoint now);
 
   // Attaches the configuration if it is newer than `known_revision`, the destination's.
   void send(const ReplicaEndpoint& destination, const MessageBody& body, Revision known_revision);
-  // Gives `proposal` an attempt id and submits it.
-  void propose(MatchConfig proposal, TimePoint now);
-  // Proposes the final configuration.
-  void propose_finish(MatchPhase phase, std::string reason, TimePoint now);
+  // Requires is_end_saved, and that no proposal is pending. Proposes `ended` once rule O2 allows
+  // it, or `aborted` if that takes too long.
+  void propose_end_when_linked(TimePoint now);
+  void propose_abort(const AbortRequest& request, TimePoint now);
+  // Adopts `first_config` as revision 1 once the host has registered it, or sets
+  // `registration_status`. Only the first call has an effect.
+  void register_match(const MatchConfig& first_config);
   // Refuses the frames of `term` and of all earlier terms from now on.
   void seal(Term term);
   // Does nothing unless `tick` is past replicated_tick.
@@ -38,6 +47,10 @@ class ReplicaState {
   [[nodiscard]] ReplicaId get_id() const { return options.endpoint.id; }
   [[nodiscard]] bool is_sealed() const { return revision != 0 && sealed_term >= config.term; }
   [[nodiscard]] Duration get_heartbeat_interval() const { return options.failure_timeout / 4; }
+  [[nodiscard]] bool is_end_saved() const {
+    return log.get_last_position().is_final && saved_tick == log.get_last_tick();
+  }
+  [[nodiscard]] bool is_registering() const { return revision == 0 && self_ != nullptr; }
   // The newest tick whose fsync something waits for. The seed holds events too.
   [[nodiscard]] Tick get_last_event_tick() const {
     return std::max(log.get_last_event_tick(), seed_tick);
@@ -53,7 +66,10 @@ class ReplicaState {
 
   const ReplicaOptions options;
   ReplicaHost& host;
-  ConfigChannel store;
+  Voter& voter;
+  // Runs the replica after a callback of the host. It may destroy the current role.
+  const std::function<void(TimePoint now)> resume;
+  ConfigChannel channel;
   PauseDetector pause_detector;
   ProbeBackoff probe_backoff;
   CrashBudget crash_budget;
@@ -61,11 +77,8 @@ class ReplicaState {
 
   MatchConfig config;
   Revision revision = 0;
-  // The value at `revision`, if this replica has finished without a record and has edited `config`.
-  std::optional<MatchConfig> committed_config;
+  Status registration_status;
   Term sealed_term = 0;
-  // Of a takeover that may have committed before the record was deleted. It is never adopted.
-  std::optional<std::uint64_t> withdrawn_attempt_id;
 
   FrameLog log;
   Tick simulated_tick = 0;
@@ -92,8 +105,7 @@ class ReplicaState {
   bool is_game_outdated = false;
   EventSequence first_event = 1;  // See Replica::set_first_event.
   bool is_leaving = false;
-  bool has_taken_over_while_leaving = false;  // At the request of a primary.
-  bool requests_takeover = false;             // As a primary: see StreamMessage.
+  bool requests_takeover = false;  // As a primary: see StreamMessage.
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;
   StandbyRank rank;
@@ -101,6 +113,11 @@ class ReplicaState {
   std::vector<std::string> load_crash_reports;
 
  private:
+  void propose_outcome(MatchOutcome outcome, TimePoint now);
+
+  // Set by `register_match`, whose callback holds a weak reference.
+  std::shared_ptr<ReplicaState*> self_;
+  TimePoint link_timeout_time_ = kNever;
   Bytes message_buffer_;
   ReplicaId crashed_replica_id_ = 0;
 };

@@ -12,38 +12,44 @@ namespace {
 constexpr Duration kSeedTimeout = 2s;
 // The slowest disk, in bytes per second, whose fsync of a seed does not count as lag.
 constexpr double kMinSeedSyncRate = 10e6;
+constexpr Duration kQuorumPollInterval = 1s;
+constexpr Duration kQuorumTimeout = 60s;
 
 }  // namespace
 
-RoleMachine::RoleMachine(ReplicaOptions options, ReplicaHost& host, StoreClient& store,
-                         TimePoint now)
+RoleMachine::RoleMachine(ReplicaOptions options, ReplicaHost& host, Voter& voter, TimePoint now)
     : state_(
-          std::move(options), host, store,
-          [this](const Result<StoredConfig>& stored, TimePoint time) {
-            handle_store_result(stored, time);
+          std::move(options), host, voter,
+          [this](TimePoint time) {
             update(time);
             state_.host.schedule_poll();
           },
           now),
-      followers_(state_,
-                 [this](TimePoint time) {
-                   update(time);
-                   state_.host.schedule_poll();
-                 }),
+      followers_(state_),
       role_(Empty{.timeout_time = now + kSeedTimeout}),
-      deadline_(now + kSeedTimeout) {}
+      deadline_(now + kSeedTimeout) {
+  check(voter.get_id() == state_.get_id(), "a replica's voter must have the replica's id");
+  voter.set_listener(this);
+}
 
 void RoleMachine::update(TimePoint now) {
   state_.pause_detector.observe(deadline_, now);
   state_.unsynced_events.update(state_.get_last_event_tick(), state_.durable_tick, now);
   state_.unsaved_events.update(state_.log.get_last_event_tick(), state_.saved_tick, now);
-  update_role(now);
-  if (is_final()) {
-    deadline_ = kNever;
-    return;
+  stop_if_unresolved(now);
+  if (!is_final()) {
+    state_.channel.update(now);
+    adopt_record(now);
   }
-  record_recovery_.update(state_, followers_, now);
-  state_.store.resend_proposal_if_due(now);
+  // A replica that is a quorum by itself decides its proposal at once.
+  do {
+    update_role(now);
+    if (is_final()) {
+      deadline_ = kNever;
+      return;
+    }
+    state_.channel.update(now);
+  } while (adopt_record(now));
   state_.trim_log();
   const TimePoint role_deadline =
       std::visit(Overloaded{[](const Empty& empty) { return empty.timeout_time; },
@@ -52,11 +58,31 @@ void RoleMachine::update(TimePoint now) {
                             [](const auto& role) { return role.get_next_deadline(); }},
                  role_);
   deadline_ = std::max(now, std::min({role_deadline, followers_.get_next_deadline(),
-                                      state_.store.get_next_deadline()}));
+                                      state_.channel.get_next_deadline()}));
+}
+
+// Rules O5 and L7.
+void RoleMachine::stop_if_unresolved(TimePoint now) {
+  if (is_final()) {
+    return;
+  }
+  bool has_timed_out = false;
+  if (state_.revision != 0 && now - state_.release_time >= kQuorumPollInterval) {
+    state_.channel.poll_quorum(kQuorumPollInterval, now);
+    has_timed_out =
+        std::max({state_.release_time, state_.pause_detector.get_grace_end(),
+                  state_.channel.get_monitor().get_answer_time()}) <= now - kQuorumTimeout;
+  }
+  if (state_.voter.is_stopped() || has_timed_out) {
+    is_unresolved_ = true;
+    discard({StatusCode::kUnavailable, "the match has lost the quorum of its voters"}, now);
+  }
 }
 
 void RoleMachine::update_role(TimePoint now) {
-  if (Primary* const primary = get_primary()) {
+  if (state_.revision == 0 && !state_.registration_status.is_ok() && !is_final()) {
+    discard(state_.registration_status, now);
+  } else if (Primary* const primary = get_primary()) {
     primary->update(now);
   } else if (Standby* const standby = get_standby()) {
     standby->update(now);
@@ -75,9 +101,9 @@ void RoleMachine::update_role(TimePoint now) {
   }
 }
 
-void RoleMachine::start_creation(const MatchConfig& config, TimePoint now) {
+void RoleMachine::start_creation(const RecordIdentity& identity, TimePoint now) {
   check(get_role() == ReplicaRole::kEmpty, "create_match requires the role kEmpty");
-  role_.emplace<Creation>(state_, followers_, config, now);
+  role_.emplace<Creation>(state_, followers_, identity, now);
 }
 
 void RoleMachine::finish_game_load(Status status, TimePoint now) {
@@ -120,28 +146,32 @@ void RoleMachine::finish_seed_load(Status status, TimePoint now) {
   send_seed_status(seeder.endpoint);
 }
 
-void RoleMachine::handle_store_result(const Result<StoredConfig>& stored, TimePoint now) {
-  if (stored.is_ok()) {
-    adopt_config(stored->config, stored->revision, now);
-  } else if (stored.get_status().get_code() == StatusCode::kFailedPrecondition && !is_final()) {
-    discard({StatusCode::kUnavailable, stored.get_status().get_message()}, now);
-  } else if (stored.get_status().get_code() == StatusCode::kDataLoss && !is_final()) {
-    if (!state_.store.is_key_missing()) {
-      // The key's revision has gone back, so revision numbers no longer order configurations.
-      state_.host.report_event(ReplicaEventKind::kRecordLost, stored.get_status().get_message());
-      finish_without_record(kLostRecordEndReason, now);
-    } else if (!record_recovery_.handle_missing_key(state_, followers_, now)) {
-      finish_without_record(kLostRecordEndReason, now);
+void RoleMachine::handle_voter_update(const VoterMessage* message, TimePoint now) {
+  if (message != nullptr) {
+    state_.channel.handle_message(*message, now);
+    if (std::holds_alternative<VoterGone>(message->body) && message->sender != 0) {
+      handle_gone([&](const ReplicaEndpoint& replica) { return replica.id == message->sender; });
     }
   }
+  state_.resume(now);
+}
+
+void RoleMachine::handle_worker_gone(WorkerId id, const WorkerEndpoint* successor) {
+  state_.channel.get_monitor().handle_worker_gone(id, successor);
+  followers_.record_worker_exit(id);
+  handle_gone([id](const ReplicaEndpoint& replica) { return replica.worker.id == id; });
 }
 
 void RoleMachine::handle_message(const WorkerEndpoint& worker, const ReplicaMessage& message,
                                  TimePoint now) {
   // Before the message is answered, because a replica that was paused must not vote.
   state_.pause_detector.observe(std::exchange(deadline_, kNever), now);
-  if (message.config) {
-    adopt_config(*message.config, message.revision, now);
+  if (message.config && message.revision > state_.revision && get_role() != ReplicaRole::kEmpty &&
+      !is_final() && message.config->incarnation == state_.voter.get_incarnation()) {
+    state_.voter.set_publishable_revision(message.revision);
+    state_.voter.store_if_newer(*message.config, message.revision, now);
+    state_.channel.update(now);
+    adopt_record(now);
   }
   const ReplicaEndpoint sender{.id = message.sender,
                                .worker = {.id = worker.id, .peer_address = worker.peer_address}};
@@ -206,6 +236,8 @@ bool RoleMachine::dispatch_to_role(const ReplicaEndpoint& sender, const ReplicaM
     standby->handle_stall_notice(sender.id, *stall, now);
   } else if (const auto* execution = std::get_if<ExecutionNotice>(&body); execution && standby) {
     state_.execution_trace.record_notice(*execution, now);
+  } else if (const auto* creation = std::get_if<CreationNotice>(&body); creation && standby) {
+    standby->handle_creation_notice(sender.id, *creation);
   } else if (crash != nullptr && get_primary() != nullptr) {
     state_.record_crash_notice(sender.id, crash->notice);  // It had not learned of its successor.
   } else {
@@ -326,41 +358,29 @@ void RoleMachine::send_exit_notice() {
   std::ranges::for_each(state_.config.standbys, notify_member);
 }
 
-void RoleMachine::adopt_config(const MatchConfig& config, Revision revision, TimePoint now) {
-  const bool is_withdrawn = config.attempt_id == state_.withdrawn_attempt_id;
+bool RoleMachine::adopt_record(TimePoint now) {
+  const auto& [config, revision] = state_.voter.get_record();
   if (revision <= state_.revision || get_role() == ReplicaRole::kEmpty || is_final() ||
-      is_withdrawn) {
-    return;
+      !state_.voter.is_publishable()) {
+    return false;
   }
-  if (state_.revision != 0 && !is_successor(state_.config, config)) {
-    finish_without_record(
-        is_of_same_match(state_.config, config) ? kLostRecordEndReason : kReplacedEndReason, now);
-    return;
+  was_listed_ |= state_.voter.is_listed();
+  if (state_.revision == 0) {
+    state_.release_time = now;  // The registration may have taken long.
   }
   followers_.record_standby_count(config.standbys.size());
-  const MatchConfig* const proposal = state_.store.get_proposal();
+  const MatchConfig* const proposal = state_.channel.get_proposal();
   const bool is_own_proposal = proposal != nullptr && proposal->attempt_id == config.attempt_id &&
                                proposal->primary == config.primary;
   const MatchConfig previous = std::exchange(state_.config, config);
   state_.revision = revision;
-  state_.store.set_revision(revision);
+  state_.channel.set_revision(revision);
   state_.seal(config.term - 1);
-  if (is_own_proposal) {
-    announce_config(previous);
-  }
 
-  // An abort that was written after the record's loss may omit current members, so this replica
-  // keeps its copy even if `config` does not list it.
-  const bool keeps_copy =
-      config.phase == MatchPhase::kAborted && is_of_lost_record(config) && previous.term != 0;
-  if (!config.has_member(state_.get_id()) && !may_be_listed_later() && !keeps_copy) {
-    discard(
-        get_role() == ReplicaRole::kCreating
-            ? make_error(StatusCode::kAlreadyExists, "match {} already exists",
-                         state_.options.match_id)
-            : make_error(StatusCode::kFailedPrecondition,
-                         "revision {} (term {}) does not list this replica", revision, config.term),
-        now);
+  if (!config.has_member(state_.get_id()) && !may_be_listed_later()) {
+    discard(make_error(StatusCode::kFailedPrecondition,
+                       "revision {} (term {}) does not list this replica", revision, config.term),
+            now);
   } else if (config.phase != MatchPhase::kRunning) {
     finish(is_own_proposal, now);
   } else if (config.primary.id == state_.get_id()) {
@@ -368,6 +388,7 @@ void RoleMachine::adopt_config(const MatchConfig& config, Revision revision, Tim
   } else {
     follow(previous, now);
   }
+  return true;
 }
 
 // Only its seeder proposes a spare, as a primary or at the revision at which it was a candidate.
@@ -377,19 +398,11 @@ bool RoleMachine::may_be_listed_later() {
          (state_.revision <= seeder->revision || state_.config.primary.id == seeder->endpoint.id);
 }
 
-// Saves the other replicas a timeout and a read. Nothing depends on the delivery.
-void RoleMachine::announce_config(const MatchConfig& previous) {
-  std::vector<ReplicaEndpoint> receivers = state_.config.standbys;
-  const auto add_receiver = [&](const ReplicaEndpoint& member) {
-    if (member.id != 0 && std::ranges::find(receivers, member) == receivers.end()) {
-      receivers.push_back(member);
-    }
-  };
-  add_receiver(previous.primary);
-  std::ranges::for_each(previous.standbys, add_receiver);
-  for (const ReplicaEndpoint& receiver : receivers) {
-    if (receiver.id != state_.get_id()) {
-      state_.send(receiver, ConfigNotice{}, 0);
+// Tells the members that the record is publishable. Nothing depends on the delivery.
+void RoleMachine::announce_config() {
+  for (const VoterEndpoint& voter : state_.config.list_voters()) {
+    if (voter.id != state_.get_id() && state_.config.has_member(voter.id)) {
+      state_.send(voter, ConfigNotice{}, 0);
     }
   }
 }
@@ -402,7 +415,7 @@ void RoleMachine::lead(const MatchConfig& previous, bool is_own_proposal, TimePo
     state_.execution_trace.handle_takeover(state_, previous, standby->get_primary_message_time(),
                                            now);
   }
-  // No replica proposes such a record, but whoever can write to the store could.
+  // Only a faulty peer announces such a record.
   if (state_.log.get_last_tick() < config.min_tick) {
     discard(make_error(StatusCode::kDataLoss, "the log ends at tick {}, before min_tick ({})",
                        state_.log.get_last_tick(), config.min_tick),
@@ -416,7 +429,7 @@ void RoleMachine::lead(const MatchConfig& previous, bool is_own_proposal, TimePo
       followers_.clear(now);
     }
     if (!config.has_member(previous.primary.id)) {
-      followers_.exclude_worker(previous.primary.worker.id, now);
+      followers_.exclude_machine(previous.primary.worker, now);
     }
     role_.emplace<Primary>(state_, followers_, previous, now);
     state_.host.report_event(
@@ -447,34 +460,27 @@ void RoleMachine::follow(const MatchConfig& previous, TimePoint now) {
 void RoleMachine::finish(bool is_own_proposal, TimePoint now) {
   followers_.clear(now);
   role_.emplace<Finished>();
+  state_.voter.set_listener(nullptr);
   const bool has_ended = state_.config.phase == MatchPhase::kEnded;
   if (has_ended) {
     // This replica is a member, or its last frame is saved, so its log has no tick of a fork.
     state_.replicated_tick = state_.saved_tick = state_.log.get_last_tick();
   }
   if (is_own_proposal) {
+    announce_config();
     state_.host.report_event(
         has_ended ? ReplicaEventKind::kMatchEnded : ReplicaEventKind::kMatchAborted,
         state_.config.end_reason);
   }
 }
 
-void RoleMachine::finish_without_record(std::string reason, TimePoint now) {
-  MatchConfig& config = state_.config;
-  state_.committed_config = config;
-  config.phase = is_end_saved(state_) ? MatchPhase::kEnded : MatchPhase::kAborted;
-  if (config.phase == MatchPhase::kEnded) {
-    // A holder can write this value once etcd reuses its revision, so it must name the last tick.
-    config.min_tick = state_.saved_tick;
-  }
-  config.end_reason = std::move(reason);
-  config.end_time = state_.host.get_wall_time();
-  finish(/*is_own_proposal=*/false, now);
-}
-
 void RoleMachine::discard(Status reason, TimePoint now) {
   followers_.clear(now);
   role_.emplace<Discarded>();
+  state_.voter.set_listener(nullptr);
+  if (!was_listed_) {
+    state_.voter.dismiss(now);
+  }
   discard_reason_ = state_.is_diverged
                         ? make_error(StatusCode::kDataLoss, "{}{}", kDivergenceReasonPrefix,
                                      state_.divergence_detail)

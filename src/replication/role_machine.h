@@ -5,7 +5,6 @@
 
 #include "replication/creation.h"
 #include "replication/primary.h"
-#include "replication/record_recovery.h"
 #include "replication/seed_transfer.h"
 #include "replication/standby.h"
 
@@ -13,19 +12,23 @@ namespace tickwire::replication {
 
 // Except for the arrival of the seed and for timeouts of replicas that are not listed, a role
 // changes only when the replica learns of a later revision of the configuration.
-class RoleMachine {
+class RoleMachine : public VoterListener {
  public:
-  RoleMachine(ReplicaOptions options, ReplicaHost& host, StoreClient& store, TimePoint now);
+  RoleMachine(ReplicaOptions options, ReplicaHost& host, Voter& voter, TimePoint now);
+  ~RoleMachine() override { state_.voter.set_listener(nullptr); }
 
   // Every input ends with a call of `update`, which acts on the changed state.
   void update(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const { return deadline_; }
 
-  void start_creation(const MatchConfig& config, TimePoint now);
+  void start_creation(const RecordIdentity& identity, TimePoint now);
   void finish_game_load(Status status, TimePoint now);
   void provide_seed(ReplicaId spare_id, Bytes seed);
   void finish_seed_load(Status status, TimePoint now);
   void handle_message(const WorkerEndpoint& worker, const ReplicaMessage& message, TimePoint now);
+  void handle_voter_update(const VoterMessage* message, TimePoint now) override;
+  // `successor` is nullptr if it is unknown.
+  void handle_worker_gone(WorkerId id, const WorkerEndpoint* successor);
   // Marks the replicas that match `predicate` as gone.
   void handle_gone(const std::function<bool(const ReplicaEndpoint&)>& predicate);
   void send_crash_notice(ByteSpan notice);
@@ -40,6 +43,7 @@ class RoleMachine {
   [[nodiscard]] Standby* get_standby() { return std::get_if<Standby>(&role_); }
   [[nodiscard]] ReplicaState& get_state() { return state_; }
   [[nodiscard]] const Status& get_discard_reason() const { return discard_reason_; }
+  [[nodiscard]] bool is_unresolved() const { return is_unresolved_; }
 
  private:
   struct Empty {
@@ -54,7 +58,7 @@ class RoleMachine {
   struct Discarded {};
 
   void update_role(TimePoint now);
-  void handle_store_result(const Result<StoredConfig>& stored, TimePoint now);
+  void stop_if_unresolved(TimePoint now);
   // Returns nullptr unless the role is kEmpty and `sender` is the first seeder to contact it.
   Empty* accept_seeder(const ReplicaEndpoint& sender, Revision revision, TimePoint now);
   void send_seed_status(const ReplicaEndpoint& seeder);
@@ -65,24 +69,23 @@ class RoleMachine {
   bool dispatch_to_role(const ReplicaEndpoint& sender, const ReplicaMessage& message,
                         TimePoint now);
 
-  void adopt_config(const MatchConfig& config, Revision revision, TimePoint now);
-  void announce_config(const MatchConfig& previous);
+  // Returns false unless the voter has a newer record that this replica can adopt.
+  bool adopt_record(TimePoint now);
+  void announce_config();
   void lead(const MatchConfig& previous, bool is_own_proposal, TimePoint now);
   void follow(const MatchConfig& previous, TimePoint now);
   void finish(bool is_own_proposal, TimePoint now);
-  // Finishes a match whose record has been lost or replaced. This replica may hold one of the last
-  // copies of saved events, so it is not discarded.
-  void finish_without_record(std::string reason, TimePoint now);
   void discard(Status reason, TimePoint now);
   [[nodiscard]] bool may_be_listed_later();
   [[nodiscard]] bool is_final() const { return get_role() >= ReplicaRole::kFinished; }
 
   ReplicaState state_;
   FollowerSet followers_;
-  RecordRecovery record_recovery_;
   // In the order of ReplicaRole.
   std::variant<Empty, Creation, Standby, Primary, Finished, Discarded> role_;
   Status discard_reason_;
+  bool was_listed_ = false;
+  bool is_unresolved_ = false;
   TimePoint deadline_;
 };
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "replication/record_recovery.h"
-
 namespace tickwire::replication {
 namespace {
 
@@ -12,16 +10,11 @@ namespace {
 constexpr std::size_t kMaxLogBytes = 2 * kMaxFrameBytes;
 constexpr Duration kMaxLogTime = 4s;
 constexpr Duration kSparePollInterval = 200ms;
-// A creation's write may wait this long in the store's queue, and nobody plays yet. Urgent reads by
-// its spares would only lengthen that queue.
+// A creation's registration may take this long, and nobody plays yet.
 constexpr Duration kCreationStallTimeout = 2s;
 // The time that the first standby leaves the primary to record the end. The second waits twice as
-// long, because a slow store must not get three proposals per match.
+// long, so that the proposals do not compete.
 constexpr Duration kEndRecordingDelay = 1s;
-// After an outage of the store, the primary has this long to get an answer and withdraw its
-// request.
-constexpr Duration kDrainTakeoverDelay = 3s;
-constexpr Duration kMaxStoreAnswerAge = 1s;
 constexpr int kSilencePollCount = 5;  // Per failure timeout.
 constexpr int kNoticeCount = 10;      // The same.
 
@@ -53,6 +46,7 @@ void Standby::repeat_config_notice(TimePoint now) {
 void Standby::handle_config(const MatchConfig& previous, TimePoint now) {
   const MatchConfig& config = state_.config;
   takeover_.reset();
+  first_config_.reset();
   is_takeover_requested_ = false;
   spares_.clear(now);
   std::erase_if(exit_ticks_, [&](const auto& entry) { return !config.has_member(entry.first); });
@@ -165,12 +159,9 @@ AckMessage Standby::make_ack(Term term, TimePoint now) {
   const Tick last_tick = state_.log.get_last_tick();
   catch_up_.update(state_, std::max(last_tick, reported_replicated_tick_), seeder_.has_value(),
                    now);
-  const bool is_lagging = catch_up_.is_lagging() || (state_.unsynced_events.is_overdue(now) &&
-                                                     now >= state_.seed_sync_deadline);
-  const MatchConfig* const proposal = state_.store.get_proposal();
+  const bool has_slow_disk =
+      state_.unsynced_events.is_overdue(now) && now >= state_.seed_sync_deadline;
   return {.term = term,
-          .has_active_proposal =
-              proposal != nullptr && proposal->attempt_id != state_.withdrawn_attempt_id,
           .end_offset = state_.log.get_end_offset(),
           .last_tick = last_tick,
           .simulated_tick = state_.simulated_tick,
@@ -182,7 +173,8 @@ AckMessage Standby::make_ack(Term term, TimePoint now) {
                      .has_load_failed = state_.has_load_failed,
                      .first_event = state_.first_event,
                      .is_leaving = state_.is_leaving,
-                     .is_lagging = is_lagging,
+                     .is_lagging = catch_up_.is_lagging() || has_slow_disk,
+                     .has_slow_disk = has_slow_disk,
                      .is_probed_by_clients = state_.is_probed_by_clients,
                      .is_missing_clients = state_.is_missing_clients,
                      .has_spare = spares_.size() > 0,
@@ -276,47 +268,42 @@ TimePoint Standby::get_suspicion_time() const {
   return takeover_ ? time : std::max(time, state_.pause_detector.get_grace_end());
 }
 
-void Standby::update_takeover_request(TimePoint now) {
-  if (!is_takeover_requested_) {
-    store_available_time_ = kNever;
-    return;
+void Standby::handle_creation_notice(ReplicaId sender, const CreationNotice& notice) {
+  if (state_.revision == 0 && seeder_ && seeder_->endpoint.id == sender) {
+    first_config_ = std::make_unique<MatchConfig>(notice.config);
   }
-  state_.store.poll_availability(kMaxStoreAnswerAge / 2);  // Keeps the last answer recent.
-  store_available_time_ = state_.store.poll_availability(kMaxStoreAnswerAge)
-                              ? std::min(store_available_time_, now)
-                              : kNever;
-  state_.has_taken_over_while_leaving |= state_.is_leaving && is_candidate();
 }
 
-// Unless clients or the end are waiting, the request is for a drain, and the match plays. A
-// takeover then helps only if the store is silent for the primary alone.
-bool Standby::accepts_takeover_request(TimePoint now) const {
-  const bool is_urgent = state_.is_probed_by_clients || state_.log.get_last_position().is_final;
-  // Its previous successor lacked the store too, and so may the next.
-  const bool is_repetition =
-      state_.has_taken_over_while_leaving && state_.config.standbys.size() == 1;
-  return is_takeover_requested_ &&
-         (is_urgent || (store_available_time_ <= now - kDrainTakeoverDelay && !is_repetition));
+void Standby::request_abort(AbortRequest request) {
+  if (takeover_) {
+    takeover_->request_abort(std::move(request));
+  }
+}
+
+// A record that lists this spare may have been decided, or the seeder may have dropped it.
+void Standby::poll_seeder(TimePoint now) {
+  spare_poll_time_ = now + kSparePollInterval;
+  state_.channel.poll_quorum(kSparePollInterval / 2, now);
+  state_.send(seeder_->endpoint, TakeoverQuery{}, kAnyRevision);
+  if (first_config_ && now >= get_suspicion_time()) {
+    state_.register_match(*first_config_);
+  }
 }
 
 bool Standby::has_lost_primary(TimePoint now) const {
-  return state_.is_sealed() || primary_.is_gone() || accepts_takeover_request(now) ||
+  return state_.is_sealed() || primary_.is_gone() || is_takeover_requested_ ||
          now >= get_suspicion_time();
 }
 
 void Standby::update(TimePoint now) {
   update_time_ = now;
   repeat_config_notice(now);
-  update_takeover_request(now);
   if (state_.is_probed_by_clients) {
     state_.probe_backoff.record_probe(now);
   }
   if (seeder_) {
-    // A proposal that lists this spare may have committed, or the seeder may have dropped it.
     if (now >= get_next_deadline()) {
-      spare_poll_time_ = now + kSparePollInterval;
-      state_.store.refresh(kSparePollInterval / 2, now);
-      state_.send(seeder_->endpoint, TakeoverQuery{}, kAnyRevision);
+      poll_seeder(now);
     }
   } else if (has_lost_primary(now)) {
     if (!takeover_) {
@@ -332,26 +319,19 @@ void Standby::update(TimePoint now) {
   } else {
     takeover_.reset();
     propose_end_if_overdue(now);
-    // A takeover starts with a read of the key, whose latency this hides.
-    const Duration timeout = state_.options.failure_timeout;
-    if (now - primary_.get_message_time() > timeout / 2 &&
-        now >= state_.pause_detector.get_grace_end() &&
-        state_.config.standbys.front().id == state_.get_id()) {
-      state_.store.refresh(timeout / 2, now);
-    }
   }
 }
 
-// A primary that has lost only its link to the store keeps sending heartbeats. Any member may
-// record the end, because every later primary has the saved last frame.
+// A primary that reaches this standby may still lack a quorum. Any member may record the end,
+// because every later primary has the saved last frame.
 void Standby::propose_end_if_overdue(TimePoint now) {
-  if (!is_end_saved(state_) || state_.store.get_proposal() != nullptr) {
+  if (!state_.is_end_saved() || state_.channel.get_proposal() != nullptr) {
     return;
   }
   end_saved_time_ = std::min(end_saved_time_, now);
   const bool is_first_standby = state_.config.standbys.front().id == state_.get_id();
   if (now - end_saved_time_ >= (is_first_standby ? 1 : 2) * kEndRecordingDelay) {
-    state_.propose_finish(MatchPhase::kEnded, {}, now);
+    state_.propose_end_when_linked(now);
   }
 }
 
@@ -374,7 +354,8 @@ TimePoint Standby::get_next_deadline() const {
 
 bool Standby::is_abandoned(TimePoint now) const {
   return seeder_ && now - primary_.get_message_time() >= kUnreachableTimeout &&
-         now >= state_.pause_detector.get_grace_end() && state_.store.has_answered_since(now);
+         now >= state_.pause_detector.get_grace_end() &&
+         (state_.revision == 0 ? !state_.is_registering() : state_.channel.has_answered_since(now));
 }
 
 }  // namespace tickwire::replication

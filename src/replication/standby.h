@@ -30,6 +30,9 @@ class Standby {
   void handle_crash_notice(ReplicaId sender, ByteSpan notice);
   void handle_stall_notice(ReplicaId sender, const StallNotice& notice, TimePoint now);
   void handle_exit_notice(ReplicaId sender, const ExitNotice& notice);
+  void handle_creation_notice(ReplicaId sender, const CreationNotice& notice);
+  // See Replica::abort_match.
+  void request_abort(AbortRequest request);
   void handle_replica_gone(ReplicaId id);
   // Sends the primary the current durable tick and health, without waiting for its next message.
   void send_report(TimePoint now);
@@ -58,8 +61,7 @@ class Standby {
   void follow_schedule(const StreamMessage& stream, TimePoint now);
   [[nodiscard]] AckMessage make_ack(Term term, TimePoint now);
   [[nodiscard]] bool is_log_full() const;
-  void update_takeover_request(TimePoint now);
-  [[nodiscard]] bool accepts_takeover_request(TimePoint now) const;
+  void poll_seeder(TimePoint now);
   [[nodiscard]] bool has_lost_primary(TimePoint now) const;
   [[nodiscard]] bool holds_every_released_tick() const;
   [[nodiscard]] TimePoint get_suspicion_time() const;
@@ -77,8 +79,7 @@ class Standby {
   std::pair<Term, std::uint64_t> newest_message_;  // Term and sequence.
   Tick reported_replicated_tick_ = 0;              // It may be past the end of this log.
   bool is_takeover_requested_ = false;             // By the newest message of the primary.
-  TimePoint store_available_time_ =
-      kNever;  // Since when the store has answered during that request.
+  std::unique_ptr<MatchConfig> first_config_;      // From a CreationNotice.
   TimePoint update_time_;
   TimePoint end_saved_time_ = kNever;
   TimePoint spare_poll_time_ = TimePoint::min();

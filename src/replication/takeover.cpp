@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "replication/partition_deferral.h"
-#include "replication/record_recovery.h"
 
 namespace tickwire::replication {
 namespace {
@@ -12,38 +11,21 @@ static_assert(kMaxStandbyCount == 2, "a takeover involves at most one other stan
 
 constexpr Duration kMinQueryInterval = 5ms;
 constexpr Duration kMaxQueryInterval = 50ms;
-constexpr Duration kStorePollInterval = 200ms;
-constexpr Duration kMaxStoreSilence = 1s;
+constexpr Duration kQuorumPollInterval = 200ms;
+constexpr Duration kMaxQuorumSilence = 1s;
 // The time that a standby leaves to the preferred one. It is longer while that one answers, because
-// a slow store must not get two proposals per match.
+// it may be seeding a spare.
 constexpr Duration kPreferenceDelay = 100ms;
 constexpr Duration kAnsweringPeerPreferenceDelay = 500ms;
-// For the same reason, the second standby leaves the reads to the first for this long.
-constexpr Duration kSingleReaderTime = 600ms;
 // The time in which a candidate tries to give a second replica the longest log.
 constexpr Duration kSpareTimeout = 300ms;
-// A suspicion that starts after this much silence is confirmed within kUnreachableTimeout.
-constexpr Duration kSuspicionDelay = kUnreachableTimeout - kVetoTimeout - 500ms;
-
-// is_aborted_by_standby compares these with the `end_reason` of stored records.
-constexpr std::string_view kTwoReplicasGoneReason = "the primary and a standby are both gone";
-constexpr std::string_view kCrashingSparesReason =
-    "the primary is gone, and the game crashes the nodes of new standbys";
-constexpr std::string_view kNoSuccessorReason =
-    "the primary is gone, and no standby can continue the match";
 
 }  // namespace
-
-bool is_aborted_by_standby(const MatchConfig& config) {
-  return config.end_reason == kTwoReplicasGoneReason ||
-         config.end_reason == kCrashingSparesReason || config.end_reason == kNoSuccessorReason;
-}
 
 Takeover::Takeover(ReplicaState& state, FollowerSet& spares, TimePoint now)
     : state_(state),
       spares_(spares),
       selection_(state.config.standbys.front().id == state.get_id()),
-      suspicion_(state.store.get_client()),
       start_time_(now),
       query_time_(now),
       observation_start_(now) {
@@ -55,12 +37,8 @@ Takeover::Takeover(ReplicaState& state, FollowerSet& spares, TimePoint now)
 }
 
 void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
-  const bool needs_first_read =
-      !state_.is_sealed() && !state_.store.has_answered_since(get_oldest_read_time());
-  if (!is_peer_reading(now)) {
-    state_.store.refresh(needs_first_read ? -1ns : kStorePollInterval, now);
-  }
-  if (!state_.store.has_answered_since(now - kMaxStoreSilence) ||
+  state_.channel.poll_quorum(std::min(now - start_time_, kQuorumPollInterval), now);
+  if (!state_.channel.has_answered_since(now - kMaxQuorumSilence) ||
       now < state_.pause_detector.get_grace_end()) {
     observation_start_ = now;
   }
@@ -71,15 +49,14 @@ void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
   if (now >= query_time_) {
     send_queries(now);
   }
-  if (state_.store.get_proposal() != nullptr) {
+  if (state_.channel.get_proposal() != nullptr) {
     return;
   }
-  const std::string_view reason = find_abort_reason(primary, now - kUnreachableTimeout);
-  if (poll_suspicion(primary, now) && !reason.empty()) {
-    if (is_end_saved(state_)) {
-      state_.propose_finish(MatchPhase::kEnded, {}, now);
+  if (const auto abort = abort_request_ ? abort_request_ : find_abort_reason(primary, now)) {
+    if (state_.is_end_saved()) {
+      state_.propose_end_when_linked(now);
     } else {
-      state_.propose_finish(MatchPhase::kAborted, std::string(reason), now);
+      state_.propose_abort(*abort, now);
     }
   } else if (has_sealed_all()) {
     // A stalled primary's worker may be the only one left for a spare: see Replica::is_yielding.
@@ -94,22 +71,10 @@ bool Takeover::is_peer_answering(TimePoint now) const {
   return peer_ && !peer_->is_gone && now - peer_->message_time < kMaxQueryInterval;
 }
 
-bool Takeover::is_peer_reading(TimePoint now) const {
-  return is_peer_answering(now) && peer_->endpoint.id == state_.config.standbys.front().id &&
-         now - sealed_all_time_.value_or(start_time_) < kSingleReaderTime;
-}
-
-// The first standby starts its read during the second half of the failure timeout.
-TimePoint Takeover::get_oldest_read_time() const {
-  return start_time_ - state_.options.failure_timeout / 2;
-}
-
 bool Takeover::can_seal(TimePoint now) const {
-  const TimePoint oldest_answer_time =
-      std::max(get_oldest_read_time(), now - 2 * kStorePollInterval);
-  return state_.is_sealed() ||
-         (state_.store.has_answered_since(oldest_answer_time) && state_.store.accepts_writes() &&
-          (!peer_ || peer_->has_lost_primary));
+  const TimePoint oldest_answer_time = std::max(start_time_, now - 2 * kQuorumPollInterval);
+  return state_.is_sealed() || (state_.channel.has_answered_since(oldest_answer_time) &&
+                                (!peer_ || peer_->has_lost_primary));
 }
 
 void Takeover::start_sealing(TimePoint now) {
@@ -130,7 +95,7 @@ void Takeover::update_selection(TimePoint now) {
 }
 
 bool Takeover::is_candidate() const {
-  const MatchConfig* const proposal = state_.store.get_proposal();
+  const MatchConfig* const proposal = state_.channel.get_proposal();
   return selection_.get_decision() == TakeoverBid::Decision::kClaimed ||
          (proposal != nullptr && proposal->primary.id == state_.get_id());
 }
@@ -266,7 +231,7 @@ void Takeover::propose_if_ready(const PrimaryMonitor& primary, TimePoint now) {
     }
   }
   if (!should_defer_takeover(state_, primary, proposal.standbys, now)) {
-    state_.propose(std::move(proposal), now);
+    state_.channel.propose(std::move(proposal), now);
   }
 }
 
@@ -274,7 +239,7 @@ void Takeover::propose_if_ready(const PrimaryMonitor& primary, TimePoint now) {
 const Follower* Takeover::prepare_spare(TimePoint now) {
   if (!spare_deadline_) {
     spare_deadline_ = now + kSpareTimeout;
-    spares_.exclude_worker(state_.config.primary.worker.id, now);
+    spares_.exclude_machine(state_.config.primary.worker, now);
   }
   // A spare that was placed while the peer was dropped can be on the peer's machine.
   spares_.remove_spares(
@@ -300,44 +265,40 @@ void Takeover::append_fetched_frames() {
                           fetched_frames_->get_slice(offset, fetched_frames_->get_byte_count()));
 }
 
-// Silence counts only while the store answers: a live primary would have removed this standby.
-bool Takeover::is_silent(TimePoint message_time, TimePoint silence_start) const {
-  return std::max(message_time, observation_start_) <= silence_start;
+// Silence counts only while a quorum answers: a live primary would have removed this standby.
+bool Takeover::is_unreachable(TimePoint message_time, TimePoint now) const {
+  return std::max(message_time, observation_start_) <= now - kUnreachableTimeout;
 }
 
-bool Takeover::poll_suspicion(const PrimaryMonitor& primary, TimePoint now) {
-  const TimePoint silence_start = now - kSuspicionDelay;
-  std::vector<WorkerId> silent_worker_ids;
-  if (!find_abort_reason(primary, silence_start).empty()) {
-    if (!primary.is_gone()) {
-      silent_worker_ids.push_back(state_.config.primary.worker.id);
-    }
-    if (peer_ && !peer_->is_gone && is_silent(peer_->message_time, silence_start)) {
-      silent_worker_ids.push_back(peer_->endpoint.worker.id);
-    }
+std::optional<AbortRequest> Takeover::find_abort_reason(const PrimaryMonitor& primary,
+                                                        TimePoint now) const {
+  if (!primary.is_gone() && !is_unreachable(primary.get_message_time(), now)) {
+    return std::nullopt;
   }
-  return suspicion_.poll_verdict(silent_worker_ids, now) == WorkerSuspicion::Verdict::kConfirmed;
-}
-
-std::string_view Takeover::find_abort_reason(const PrimaryMonitor& primary,
-                                             TimePoint silence_start) const {
-  if (!primary.is_gone() && !is_silent(primary.get_message_time(), silence_start)) {
-    return {};
+  const bool is_peer_lost = peer_ && (peer_->is_gone || is_unreachable(peer_->message_time, now));
+  // A member that is only silent may be playing on the other side of a partition.
+  const bool depends_on_silence = !primary.is_gone() || (is_peer_lost && !peer_->is_gone);
+  if (depends_on_silence &&
+      !state_.channel.get_monitor().is_release_older_than(kUnreachableTimeout, now)) {
+    return std::nullopt;
   }
-  const bool is_peer_lost =
-      peer_ && (peer_->is_gone || is_silent(peer_->message_time, silence_start));
   if (!has_sealed_all()) {
-    return is_peer_lost ? kTwoReplicasGoneReason : "";
+    if (!is_peer_lost) {
+      return std::nullopt;
+    }
+    return AbortRequest{AbortCause::kReplicasLost, "the primary and a standby are both gone"};
   }
   if (!peer_ && state_.crash_budget.is_exhausted() &&
-      (!dropped_peer_ || is_silent(dropped_peer_->message_time, silence_start))) {
-    return kCrashingSparesReason;
+      (!dropped_peer_ || is_unreachable(dropped_peer_->message_time, now))) {
+    return AbortRequest{AbortCause::kLoadCrash,
+                        "the primary is gone, and the game crashes the nodes of new standbys"};
   }
   const bool has_all_frames = fetched_frames_->get_last_tick() >= get_longest_tick();
   if (is_peer_lost ? can_lead() && has_all_frames : can_lead() || can_peer_lead()) {
-    return {};
+    return std::nullopt;
   }
-  return kNoSuccessorReason;
+  return AbortRequest{AbortCause::kNoSuccessor,
+                      "the primary is gone, and no standby can continue the match"};
 }
 
 }  // namespace tickwire::replication

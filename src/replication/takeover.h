@@ -3,16 +3,12 @@
 
 #include "replication/candidate_selection.h"
 #include "replication/follower_set.h"
-#include "replication/store/worker_suspicion.h"
 
 namespace tickwire::replication {
 
-// True if `config` is the abort that a Takeover has proposed.
-[[nodiscard]] bool is_aborted_by_standby(const MatchConfig& config);
-
 // One attempt, at one revision of the configuration:
-//   1. Read the key, and ask the other standby whether it has lost the primary too. Until both have
-//      answered nothing is sealed, so a false suspicion or a store outage costs the match nothing.
+//   1. Query the voters, and ask the other standby whether it has lost the primary too. Until it
+//      and a quorum have answered nothing is sealed, so a false suspicion costs the match nothing.
 //   2. Seal both standbys, and fetch the frames that this one lacks.
 //   3. Propose this replica, with a standby that holds the longest log.
 // The fetched frames join the log only after the proposal has won.
@@ -28,6 +24,7 @@ class Takeover {
   void handle_query(ReplicaId sender, const TakeoverQuery& query, TimePoint now);
   void handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoint now);
   void handle_replica_gone(ReplicaId id);
+  void request_abort(AbortRequest request) { abort_request_ = std::move(request); }
   // Continues as the only standby while the other one is gone or silent, and has not been sealed.
   // Requires that this replica's log holds every tick that this configuration can release.
   void drop_lost_peer(TimePoint now);
@@ -59,9 +56,7 @@ class Takeover {
 
   // Returns false if `sender` is not the other standby.
   bool record_peer_message(ReplicaId sender, TimePoint now);
-  [[nodiscard]] TimePoint get_oldest_read_time() const;
   [[nodiscard]] bool is_peer_answering(TimePoint now) const;
-  [[nodiscard]] bool is_peer_reading(TimePoint now) const;
   [[nodiscard]] bool can_seal(TimePoint now) const;
   void start_sealing(TimePoint now);
   void update_selection(TimePoint now);
@@ -73,24 +68,21 @@ class Takeover {
   [[nodiscard]] bool can_lead() const;
   [[nodiscard]] bool can_peer_lead() const;
   [[nodiscard]] bool is_peer_preferred() const;
-  // Returns why the match cannot be recovered if the members are lost that have been silent since
-  // `silence_start`, or an empty string.
-  [[nodiscard]] std::string_view find_abort_reason(const PrimaryMonitor& primary,
-                                                   TimePoint silence_start) const;
-  [[nodiscard]] bool is_silent(TimePoint message_time, TimePoint silence_start) const;
-  // Returns whether the silent members that an abort would give up have failed to veto it.
-  bool poll_suspicion(const PrimaryMonitor& primary, TimePoint now);
+  // Returns why the match cannot be recovered, if it cannot.
+  [[nodiscard]] std::optional<AbortRequest> find_abort_reason(const PrimaryMonitor& primary,
+                                                              TimePoint now) const;
+  [[nodiscard]] bool is_unreachable(TimePoint message_time, TimePoint now) const;
 
   ReplicaState& state_;
   FollowerSet& spares_;
   std::optional<Peer> peer_;
   std::optional<Peer> dropped_peer_;  // At most one of the two is set.
   CandidateSelection selection_;
-  WorkerSuspicion suspicion_;
+  std::optional<AbortRequest> abort_request_;
   TimePoint start_time_;
   TimePoint query_time_;
   LogOffset fetch_end_offset_ = 0;  // Where the answer to the last query ends at most.
-  // Since this time, this replica has run and has reached the store without interruption.
+  // Since this time, this replica has run and has reached a quorum without interruption.
   TimePoint observation_start_;
   std::optional<FrameLog> fetched_frames_;  // Set once sealing has started.
   std::optional<TimePoint> sealed_all_time_;

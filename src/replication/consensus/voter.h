@@ -7,6 +7,9 @@
 
 namespace tickwire {
 
+// How long a voter that is not listed keeps answering, unless it is dismissed.
+inline constexpr Duration kDismissalTimeout = 10s;
+
 class Voter;
 
 // Implemented by the owner of a worker's voters. No function blocks, destroys a Voter, or calls a
@@ -52,6 +55,8 @@ class Voter {
   void handle_message(const WorkerEndpoint& sender, const VoterMessage& message, TimePoint now);
   // Requires that `record` is decided. Ignores it unless it is newer and of this incarnation.
   void adopt_record(const MatchRecord& record, TimePoint now);
+  // The same for a record that someone has published, and that so needs no further fsync.
+  void adopt_published_record(const MatchRecord& record, TimePoint now);
   // Answers VoterHost::store_record.
   void set_durable_revision(Revision revision, TimePoint now);
   // Asks the primary to replace this witness.
@@ -61,8 +66,13 @@ class Voter {
   // reported once get_durable_revision has reached it.
   void stop(TimePoint now);
 
-  // For the replica. `listener` may be nullptr.
+  // For the replica; none of these calls it back. `listener` may be nullptr.
   void set_listener(VoterListener* listener) { listener_ = listener; }
+  void store_if_newer(const MatchConfig& config, Revision revision, TimePoint now);
+  void set_publishable_revision(Revision revision) {
+    publishable_revision_ = std::max(publishable_revision_, revision);
+  }
+  void dismiss(TimePoint now) { dismissal_time_ = now; }
   void record_release(TimePoint time) { release_time_ = std::max(release_time_, time); }
   // Both return the reply to a request at the voter's own revision.
   VoterMessageBody handle_prepare(const PrepareRequest& request);
@@ -77,6 +87,7 @@ class Voter {
   [[nodiscard]] const MatchRecord& get_record() const { return record_; }
   [[nodiscard]] Revision get_durable_revision() const { return durable_revision_; }
   [[nodiscard]] Ballot get_promised_ballot() const { return promised_ballot_; }
+  [[nodiscard]] bool has_accepted_value() const { return accepted_value_.has_value(); }
   [[nodiscard]] VoterStatus get_status(TimePoint now) const;
   // When the voter last had a request from another voter, or else when it was constructed.
   [[nodiscard]] TimePoint get_request_time() const { return request_time_; }
@@ -91,7 +102,6 @@ class Voter {
   [[nodiscard]] bool is_dismissed(TimePoint now) const;
 
  private:
-  void store_if_newer(const MatchConfig& config, Revision revision, TimePoint now);
   void answer_request(const VoterEndpoint& sender, const VoterMessage& request, TimePoint now);
   void notify_listener(const VoterMessage* message, TimePoint now);
 

@@ -103,6 +103,9 @@ struct VoterMessage {
 // Returns false if `bytes` is malformed, or a value is out of range.
 [[nodiscard]] bool decode_voter_message(ByteSpan bytes, VoterMessage& message);
 
+// True for VoterQuery, PrepareRequest and AcceptRequest.
+[[nodiscard]] bool is_request(const VoterMessageBody& body);
+
 // Returns the answer of a worker that lacks `request.receiver`, or nullopt if none is due.
 [[nodiscard]] std::optional<VoterMessage> make_gone_reply(const VoterMessage& request);
 

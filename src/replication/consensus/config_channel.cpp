@@ -1,0 +1,123 @@
+#include "replication/consensus/config_channel.h"
+
+#include "common/error.h"
+#include "replication/consensus/voter_placement.h"
+
+namespace tickwire::replication {
+namespace {
+
+constexpr Duration kConfirmationTimeout = 1s;
+// Paces the reads whose answers did not have what the replica waits for.
+constexpr Duration kRepeatedReadInterval = 5ms;
+
+}  // namespace
+
+void ConfigChannel::follow_voter(TimePoint now) {
+  if (monitored_revision_ != voter_.get_record().revision) {
+    monitored_revision_ = voter_.get_record().revision;
+    proposer_.reset();
+    monitor_.handle_record(now);
+  }
+}
+
+void ConfigChannel::handle_message(const VoterMessage& message, TimePoint now) {
+  follow_voter(now);
+  monitor_.handle_message(message, now);
+  if (proposer_) {
+    proposer_->handle_message(message, now);
+  }
+}
+
+void ConfigChannel::update(TimePoint now) {
+  follow_voter(now);
+  if (const MatchConfig* const decided = proposer_ ? proposer_->poll_decision(now) : nullptr) {
+    announce_decision(*decided, now);
+    follow_voter(now);
+  }
+  if (confirmation_start_time_ && (now - *confirmation_start_time_ >= kConfirmationTimeout ||
+                                   is_confirmed_since(*confirmation_start_time_))) {
+    confirmation_start_time_.reset();
+  }
+  if (confirmation_start_time_) {
+    poll_quorum(kRepeatedReadInterval, now);
+  }
+  if (!voter_.is_publishable()) {
+    monitor_.send_periodic_messages(/*is_releasing=*/false, now);  // The own disk may hang.
+  }
+  monitor_.update(now);
+}
+
+void ConfigChannel::announce_decision(const MatchConfig& config, TimePoint now) {
+  std::vector<VoterEndpoint> receivers = config.list_voters();
+  for (const VoterMonitor::Peer& peer : monitor_.get_peers()) {
+    if (config.find_voter(peer.endpoint.id) == nullptr) {
+      receivers.push_back(peer.endpoint);
+    }
+  }
+  voter_.store_if_newer(config, monitored_revision_ + 1, now);
+  for (const VoterEndpoint& receiver : receivers) {
+    if (receiver.id != voter_.get_id()) {
+      voter_.send(receiver, RecordNotice{}, 0);
+    }
+  }
+}
+
+TimePoint ConfigChannel::get_next_deadline() const {
+  return std::min(monitor_.get_next_deadline(),
+                  proposer_ ? proposer_->get_next_deadline() : kNever);
+}
+
+bool ConfigChannel::poll_quorum(Duration max_age, TimePoint now) {
+  if (monitored_revision_ != 0 && monitor_.get_answer_time() < now - max_age) {
+    monitor_.continue_read(now);
+  }
+  return has_answered_since(now - max_age);
+}
+
+void ConfigChannel::start_confirmation(TimePoint now) {
+  if (std::exchange(confirmation_start_time_, now) != now) {
+    monitor_.start_read(now);
+  }
+}
+
+void ConfigChannel::propose(MatchConfig proposal, TimePoint now) {
+  check(!proposal_, "a proposal is already pending at this revision");
+  if (!proposal.is_final()) {
+    remove_unresponsive_witnesses(proposal, now);
+  }
+  std::erase_if(proposal.first_revisions,
+                [&](const auto& entry) { return proposal.find_voter(entry.first) == nullptr; });
+  for (const VoterEndpoint& voter : proposal.list_voters()) {
+    proposal.first_revisions.try_emplace(voter.id, revision_ + 1);
+  }
+  proposal.linked_revision = monitor_.get_linked_revision();
+  proposal.attempt_id = host_.get_entropy().draw_id();
+  if (is_current()) {
+    proposer_.emplace(voter_, monitor_, host_.get_entropy(), proposal, now);
+  }
+  proposal_ = std::move(proposal);
+}
+
+// A record without a live majority could never be replaced. So a witness whose failure has not been
+// detected yet stays only if the other voters do not need it.
+void ConfigChannel::remove_unresponsive_witnesses(MatchConfig& proposal, TimePoint now) const {
+  std::vector<VoterEndpoint>& witnesses = proposal.witnesses;
+  std::erase_if(witnesses, [&](const VoterEndpoint& witness) {
+    return monitor_.get_liveness(witness.id, now) >= PeerLiveness::kSilent;
+  });
+  remove_surplus_witnesses(proposal, kMaxVoterCount);
+  const auto is_overdue = [&](const VoterEndpoint& witness) {
+    return monitor_.get_liveness(witness.id, now) == PeerLiveness::kOverdue;
+  };
+  while (!proposal.is_majority(proposal.count_voters() -
+                               std::ranges::count_if(witnesses, is_overdue))) {
+    witnesses.erase(std::ranges::find_if(witnesses, is_overdue));
+  }
+}
+
+void ConfigChannel::set_revision(Revision revision) {
+  revision_ = revision;
+  proposal_.reset();
+}
+
+}  // namespace tickwire::replication

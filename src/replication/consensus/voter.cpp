@@ -1,0 +1,156 @@
+#include "replication/consensus/voter.h"
+
+#include <algorithm>
+
+namespace tickwire {
+
+Voter::Voter(std::string match_id, Incarnation incarnation, VoterId id, VoterHost& host,
+             TimePoint now)
+    : match_id_(std::move(match_id)),
+      incarnation_(incarnation),
+      id_(id),
+      host_(host),
+      release_time_(now),
+      request_time_(now),
+      dismissal_time_(now + kDismissalTimeout) {}
+
+void Voter::handle_message(const WorkerEndpoint& sender, const VoterMessage& message,
+                           TimePoint now) {
+  if (message.incarnation != incarnation_ || message.receiver != id_) {
+    return;
+  }
+  if (is_stopped_) {
+    if (const std::optional<VoterMessage> reply = make_gone_reply(message)) {
+      host_.send_voter_message(sender, *reply);
+    }
+    return;
+  }
+  // Only a voter's own worker knows that it is gone.
+  if (const VoterEndpoint* const listed = record_.config.find_voter(message.sender);
+      listed != nullptr && listed->worker.id != sender.id) {
+    return;
+  }
+  if (message.config) {
+    store_if_newer(*message.config, message.revision, now);
+  }
+  if (is_request(message.body)) {
+    answer_request({message.sender, {.id = sender.id, .peer_address = sender.peer_address}},
+                   message, now);
+  } else if (const auto* status = std::get_if<VoterStatus>(&message.body);
+             status != nullptr && status->is_publishable) {
+    set_publishable_revision(message.revision);
+  } else if (const auto* notice = std::get_if<RecordNotice>(&message.body);
+             notice != nullptr && notice->is_dismissal) {
+    dismiss(now);
+  }
+  notify_listener(&message, now);
+}
+
+void Voter::answer_request(const VoterEndpoint& sender, const VoterMessage& request,
+                           TimePoint now) {
+  request_time_ = sender.id != 0 ? now : request_time_;
+  if (const auto* const query = std::get_if<VoterQuery>(&request.body)) {
+    if (query->is_releasing) {
+      record_release(now);
+    }
+    VoterStatus status = get_status(now);
+    status.sequence = query->sequence;
+    send(sender, status, request.revision);
+  } else if (request.revision != record_.revision || record_.config.is_final()) {
+    send(sender, RecordNotice{}, request.revision);
+  } else if (const auto* const prepare = std::get_if<PrepareRequest>(&request.body)) {
+    send(sender, handle_prepare(*prepare), request.revision);
+  } else {
+    send(sender, handle_accept(std::get<AcceptRequest>(request.body)), request.revision);
+  }
+}
+
+VoterMessageBody Voter::handle_prepare(const PrepareRequest& request) {
+  if (request.ballot < promised_ballot_) {
+    return RejectReply{promised_ballot_};
+  }
+  promised_ballot_ = request.ballot;
+  return PromiseReply{request.ballot, accepted_ballot_, accepted_value_};
+}
+
+VoterMessageBody Voter::handle_accept(const AcceptRequest& request) {
+  if (request.ballot < promised_ballot_) {
+    return RejectReply{promised_ballot_};
+  }
+  accepted_ballot_ = promised_ballot_ = request.ballot;
+  accepted_value_ = request.value;
+  return AcceptedReply{request.ballot};
+}
+
+void Voter::adopt_record(const MatchRecord& record, TimePoint now) {
+  store_if_newer(record.config, record.revision, now);
+  notify_listener(nullptr, now);
+}
+
+void Voter::adopt_published_record(const MatchRecord& record, TimePoint now) {
+  if (record.config.incarnation == incarnation_) {
+    set_publishable_revision(record.revision);
+    adopt_record(record, now);
+  }
+}
+
+void Voter::store_if_newer(const MatchConfig& config, Revision revision, TimePoint now) {
+  if (revision <= record_.revision || config.incarnation != incarnation_ ||
+      record_.config.is_final() || is_stopped_) {
+    return;
+  }
+  if (is_listed()) {
+    dismissal_time_ = now + kDismissalTimeout;
+  }
+  record_ = {config, revision};
+  promised_ballot_ = accepted_ballot_ = {};
+  accepted_value_.reset();
+  host_.store_record(*this);
+}
+
+void Voter::set_durable_revision(Revision revision, TimePoint now) {
+  durable_revision_ = std::max(durable_revision_, revision);
+  set_publishable_revision(revision);
+  notify_listener(nullptr, now);
+}
+
+void Voter::stop(TimePoint now) {
+  if (!record_.config.is_final()) {
+    is_stopped_ = true;
+    notify_listener(nullptr, now);
+  }
+}
+
+void Voter::send(const VoterEndpoint& destination, VoterMessageBody body, Revision known_revision) {
+  host_.send_voter_message(
+      destination.worker,
+      {.incarnation = incarnation_,
+       .sender = id_,
+       .receiver = destination.id,
+       .revision = record_.revision,
+       .config = known_revision < record_.revision ? std::optional(record_.config) : std::nullopt,
+       .body = std::move(body)});
+}
+
+VoterStatus Voter::get_status(TimePoint now) const {
+  return {.has_accepted_value = accepted_value_.has_value(),
+          .durable_revision = durable_revision_,
+          .release_age = now - release_time_,
+          .is_publishable = is_publishable(),
+          .has_replica = listener_ != nullptr,
+          .is_draining = is_draining_};
+}
+
+bool Voter::is_publishable() const {
+  return record_.config.phase != MatchPhase::kEnded || publishable_revision_ >= record_.revision;
+}
+
+bool Voter::is_dismissed(TimePoint now) const { return !is_listed() && now >= dismissal_time_; }
+
+void Voter::notify_listener(const VoterMessage* message, TimePoint now) {
+  if (listener_ != nullptr) {
+    listener_->handle_voter_update(message, now);
+  }
+}
+
+}  // namespace tickwire
