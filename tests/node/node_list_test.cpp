@@ -82,8 +82,8 @@ TEST(NodeListFileTest, LargeListIsReadBackAndCorruptionIsDetected) {
   }
   MemoryFileSystem files;
   EXPECT_EQ(read_node_list_file(files).get_status().get_code(), StatusCode::kNotFound);
-  ASSERT_TRUE(files.create_file("nodes.list.tmp").is_ok());
-  ASSERT_TRUE(write_node_list_file(files, make_node_list(records)).is_ok());
+  ArchiveStore archive(files, {});
+  ASSERT_TRUE(write_node_list_file(archive, make_node_list(records)).is_ok());
   EXPECT_EQ(*read_node_list_file(files), records);
 
   files.corrupt_byte(kNodeListFileName, 70'000);

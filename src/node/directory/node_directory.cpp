@@ -224,7 +224,7 @@ class NodeDirectory::Implementation {
     is_saving_suspended_ = true;
     context_.archive.submit(
         [list = context_.nodes](ArchiveStore& archive) {
-          return write_node_list_file(archive.get_files(), *list);
+          return write_node_list_file(archive, *list);
         },
         [this, version](const Status& status) {
           saved_version_ = status.is_ok() ? version : saved_version_;

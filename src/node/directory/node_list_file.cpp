@@ -7,7 +7,6 @@
 namespace tickwire {
 namespace {
 
-constexpr const char* kTemporaryFileName = "nodes.list.tmp";
 constexpr std::size_t kReadChunkBytes = std::size_t{64} << 10;
 
 struct FileContent {
@@ -23,19 +22,13 @@ struct FileContent {
 
 }  // namespace
 
-Status write_node_list_file(FileSystem& files, const NodeList& list) {
+Status write_node_list_file(ArchiveStore& archive, const NodeList& list) {
   FileContent content;
   for (const auto& node : list.get_nodes()) {
     content.records.push_back(encode_node_record(*node));
   }
   content.checksum = content.compute_checksum();
-  std::ignore = files.remove_file(kTemporaryFileName);  // A crash may have left it.
-  const auto file = files.create_file(kTemporaryFileName);
-  TICKWIRE_RETURN_IF_ERROR(file.get_status());
-  TICKWIRE_RETURN_IF_ERROR((*file)->append(serialize(content)));
-  TICKWIRE_RETURN_IF_ERROR((*file)->sync());
-  TICKWIRE_RETURN_IF_ERROR(files.rename_file(kTemporaryFileName, kNodeListFileName));
-  return files.sync_directory();
+  return archive.replace_file(kNodeListFileName, serialize(content));
 }
 
 Result<std::vector<NodeRecord>> read_node_list_file(const FileSystem& files) {
