@@ -11,10 +11,19 @@ fraction when it shortened the interval.
 **Fix.** Both use `subtract_stored_values`. The half turn follows the server's former rule, and the server keeps its
 rounding, so that recorded matches replay. `clamp_time` rescales the fraction.
 
-**Open: an object that has just entered the view.** The client has only its newer position and draws that, while the
-server blends two. To agree, the server would need the player's view at the older tick. `rewind` takes no player, and a
-relevance rule can read the whole world, of which the history has only the rewindable types. The client cannot blend
-either, since the older position was hidden from it on purpose. So a fix needs a new interface and a new field in every
-frame.
+**An object that has just entered the view.** The client has only its newer position and draws that, while the server
+blended two. The client cannot blend, since the older position was hidden from it on purpose.
 
-**Tests.** `RewindAgreementTest`, and `RewindKnownIssueTest` for the open case.
+| Option | Outcome |
+| --- | --- |
+| The client omits the object until both views have it. | Rejected. Games draw every object of `to`, so each would have to change, and enemies would appear a tick later. |
+| The client blends nothing in such a frame. | Rejected as the rule: every other object would jump whenever one enters. |
+| The history records every viewer's mask. | Rejected. Standbys and replays would evaluate the relevance rule for every player in every tick. |
+| The primary derives the list from the encoder's masks. | Rejected. It ties the simulation to the codec's caches, which a new primary lacks. |
+| Each input lists the rewindable objects that only its newer view has. | **Chosen.** An empty list costs one bit per input on the wire, and nothing in a frame. |
+
+None of the rejected options was built. An input lists at most 64 objects, so that it fits a datagram. Beyond that, as
+after a teleport into a crowd, the client does blend nothing for that interval. A dishonest list gains no more than a
+dishonest fraction. The lists are not part of the rewind history, so they apply only during their own tick.
+
+**Tests.** `RewindAgreementTest` and `EnteringObjectTest`.

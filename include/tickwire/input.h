@@ -22,6 +22,7 @@ struct ViewTime {
   Tick from_tick = 0;
   Tick to_tick = 0;
   std::uint8_t fraction = 0;
+  PlayerIndex viewer = kNoPlayer;  // Set in InputContext::view_time on the server.
   bool operator==(const ViewTime&) const = default;
 };
 

@@ -262,8 +262,8 @@ Result<InputSequence> Client::submit_input(const Input& input, TimePoint now) {
   ReplicatedState& state = *implementation_->state;
   const Input clamped = clamp_input(*implementation_->options.schema, input);
   const TimePoint input_time = std::min(now, get_next_input_time());
-  Result<InputSequence> sequence =
-      implementation_->connection.submit_input(clamped, state.get_view_time(), now);
+  Result<InputSequence> sequence = implementation_->connection.submit_input(
+      clamped, state.get_view_time(), now, state.get_entered_indices());
   if (sequence.is_ok()) {
     state.predict_input(*sequence, clamped, input_time);
   }
@@ -322,10 +322,7 @@ std::optional<RenderFrame> Client::interpolate(TimePoint now) {
   if (!has_view()) {
     return std::nullopt;
   }
-  const RenderTime time = implementation_->advance_render_time(now);
-  const SnapshotDecoder& decoder = implementation_->state->get_decoder();
-  return RenderFrame{decoder.get_view(time.from_tick), decoder.get_view(time.to_tick),
-                     time.fraction};
+  return implementation_->state->make_render_frame(implementation_->advance_render_time(now));
 }
 
 std::optional<double> Client::advance_render_tick(TimePoint now) {

@@ -181,6 +181,7 @@ void ClientSession::record_snapshot(Tick tick, TimePoint now) {
   is_event_lane_blocked_ = false;
   is_stalled_ = now - get_probe_start_time() >= kStallDelay;
   clock_.record_arrival(tick, now);
+  inputs_.set_clock_rate(clock_.get_rate());
 }
 
 void ClientSession::end(DisconnectReason reason) {

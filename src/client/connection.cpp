@@ -153,9 +153,11 @@ bool ClientConnection::is_event_lane_blocked() const {
 }
 
 Result<InputSequence> ClientConnection::submit_input(const Input& input, const ViewTime& view_time,
-                                                     TimePoint now) {
+                                                     TimePoint now,
+                                                     std::vector<std::uint16_t> entered_indices) {
   TICKWIRE_RETURN_IF_ERROR(implementation_->check_playing());
-  return implementation_->session->get_inputs().submit_input(input, view_time, now);
+  return implementation_->session->get_inputs().submit_input(
+      {input, view_time, std::nullopt, std::move(entered_indices)}, now);
 }
 
 Result<InputSequence> ClientConnection::submit_command(ByteSpan command, TimePoint now) {

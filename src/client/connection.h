@@ -64,7 +64,8 @@ class ClientConnection {
   // Both return the sequence number. They fail with kFailedPrecondition unless connected, and with
   // kResourceExhausted at kMaxPendingInputCount. An input also requires a player, and each of its
   // values must be within the range of its field (kInvalidArgument).
-  Result<InputSequence> submit_input(const Input& input, const ViewTime& view_time, TimePoint now);
+  Result<InputSequence> submit_input(const Input& input, const ViewTime& view_time, TimePoint now,
+                                     std::vector<std::uint16_t> entered_indices = {});
   // Also fails with kInvalidArgument above kMaxPlayerCommandBytes, and with kResourceExhausted
   // above the command rate limit.
   Result<InputSequence> submit_command(ByteSpan command, TimePoint now);

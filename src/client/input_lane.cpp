@@ -65,9 +65,10 @@ InputSequence InputLane::append_entry(InputEntry entry, TimePoint now) {
   return get_submitted();
 }
 
-Result<InputSequence> InputLane::submit_input(const Input& input, const ViewTime& view_time,
-                                              TimePoint now) {
+Result<InputSequence> InputLane::submit_input(InputEntry entry, TimePoint now) {
   TICKWIRE_RETURN_IF_ERROR(check_capacity());
+  const Input& input = entry.input;
+  const ViewTime& view_time = entry.view_time;
   for (std::size_t index = 0; index < fields_.size(); ++index) {
     const InputFieldInfo& field = fields_[index];
     if (input.values[index] < field.min || input.values[index] > field.max) {
@@ -85,8 +86,8 @@ Result<InputSequence> InputLane::submit_input(const Input& input, const ViewTime
     next_input_time_ = is_frame_rate_low ? std::max(next_input_time_, now - kMaxCatchUpTime) : now;
   }
   const double dilation = now - lead_time_ <= kLeadLifetime ? dilation_ : 0;
-  next_input_time_ += from_seconds(to_seconds(tick_period_) * (1 + dilation));
-  return append_entry({.input = input, .view_time = view_time}, now);
+  next_input_time_ += from_seconds(to_seconds(tick_period_) * (1 + dilation) / clock_rate_);
+  return append_entry(std::move(entry), now);
 }
 
 Result<InputSequence> InputLane::submit_command(ByteSpan command, TimePoint now) {

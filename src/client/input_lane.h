@@ -16,7 +16,7 @@ class InputLane {
   InputLane(std::span<const InputFieldInfo> fields, const Admission& admission, TimePoint now);
 
   // See ClientConnection.
-  Result<InputSequence> submit_input(const Input& input, const ViewTime& view_time, TimePoint now);
+  Result<InputSequence> submit_input(InputEntry entry, TimePoint now);
   Result<InputSequence> submit_command(ByteSpan command, TimePoint now);
   [[nodiscard]] TimePoint get_next_input_time() const;
 
@@ -28,6 +28,7 @@ class InputLane {
   void restart_wait(TimePoint now);
   // Takes the server's measure of how much earlier than necessary the inputs arrive.
   void record_lead(Duration lead, TimePoint now);
+  void set_clock_rate(double rate) { clock_rate_ = rate; }  // See ServerClock::get_rate.
 
   // Replaces `output` with a block of at most `max_size` bytes that starts at the `offset`-th
   // pending entry, and returns the offset after it. Requires `offset < get_pending_count()`.
@@ -61,6 +62,7 @@ class InputLane {
   TimePoint next_input_time_;
   TimePoint hitch_time_ = TimePoint::min();  // When the last hitch ended.
   RateLimiter<kMaxCommandsPerSecond, kMaxPendingCommandCount> command_limiter_;
+  double clock_rate_ = 1;
   double dilation_ = 0;  // The share by which the next input period is lengthened.
   TimePoint lead_time_;
 };

@@ -17,6 +17,8 @@ constexpr Duration kScheduleMoveDelay = 500ms;
 }  // namespace
 
 void ServerClock::record_arrival(Tick tick, TimePoint now) {
+  rate_.record_arrival(get_tick_offset(tick, tick_rate_), now);
+  now = rate_.correct_time(now);
   const TimePoint sample = now - get_tick_offset(tick, tick_rate_);
   const TimePoint origin = sample_count_ == 0 ? sample : get_origin(now);
   if (sample_count_ != 0 && detect_moved_schedule(sample, now)) {
@@ -48,6 +50,7 @@ std::optional<double> ServerClock::estimate_tick(TimePoint now) const {
   if (sample_count_ == 0) {
     return std::nullopt;
   }
+  now = rate_.correct_time(now);
   return to_seconds(now - get_origin(now)) * tick_rate_;
 }
 

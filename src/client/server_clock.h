@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-#include "common/time.h"
+#include "client/clock_rate_estimator.h"
 
 namespace tickwire {
 
@@ -16,6 +16,8 @@ class ServerClock {
   void record_arrival(Tick tick, TimePoint now);
   // See ClientConnection::estimate_arriving_tick.
   [[nodiscard]] std::optional<double> estimate_tick(TimePoint now) const;
+  // See ClockRateEstimator::get_rate.
+  [[nodiscard]] double get_rate() const { return rate_.get_rate(); }
 
  private:
   // Returns the estimate, at `now`, of when tick 0 arrived.
@@ -25,6 +27,7 @@ class ServerClock {
   bool detect_moved_schedule(TimePoint sample, TimePoint now);
 
   int tick_rate_;
+  ClockRateEstimator rate_;  // The other members and the private functions use its corrected time.
   // Buckets hold a number of samples and not a time, so that a blackout does not empty them.
   std::array<TimePoint, 4> bucket_minima_{};
   std::size_t sample_count_ = 0;

@@ -69,7 +69,11 @@ void write_inputs(ByteWriter& writer, const Frame& frame) {
       continue;
     }
     const ViewTime& time = entry.view_time;
-    write_values(writer, frame.tick - time.to_tick, time.to_tick - time.from_tick);
+    write_values(writer, frame.tick - time.to_tick,
+                 2 * (time.to_tick - time.from_tick) + (entry.entered_indices.empty() ? 0 : 1));
+    if (!entry.entered_indices.empty()) {
+      write_values(writer, entry.entered_indices);
+    }
     writer.write_fixed(time.fraction);
     for (std::size_t field = 0; field < field_count; ++field) {
       write_values(writer, entry.input.values[field]);
@@ -77,7 +81,7 @@ void write_inputs(ByteWriter& writer, const Frame& frame) {
   }
 }
 
-void read_inputs(ByteReader& reader, Frame& frame) {
+void read_inputs(ByteReader& reader, std::uint8_t version, Frame& frame) {
   std::size_t count = read_element_count(reader);
   const std::uint64_t field_count = reader.read_varint();
   if (field_count > kMaxInputFieldCount) {
@@ -94,7 +98,12 @@ void read_inputs(ByteReader& reader, Frame& frame) {
       read_values(reader, entry.command.emplace());
     } else {
       entry.view_time.to_tick = frame.tick - reader.read_varint();
-      entry.view_time.from_tick = entry.view_time.to_tick - reader.read_varint();
+      // From version 3 on, the lowest bit says that the entered objects follow.
+      const std::uint64_t interval = reader.read_varint() * (version >= 3 ? 1 : 2);
+      entry.view_time.from_tick = entry.view_time.to_tick - interval / 2;
+      if (interval % 2 != 0) {
+        read_values(reader, entry.entered_indices);
+      }
       entry.view_time.fraction = reader.read_fixed<std::uint8_t>();
       for (std::size_t field = 0; field < field_count; ++field) {
         read_values(reader, entry.input.values[field]);
@@ -268,7 +277,7 @@ Status decode_frame(ByteSpan bytes, Frame& frame) {
   if (!frame.backend_commands.empty() && bytes.front() >= std::byte{3}) {
     read_command_receipts(reader, frame);
   }
-  read_inputs(reader, frame);
+  read_inputs(reader, ByteReader(bytes).read_fixed<std::uint8_t>(), frame);
   if ((flags & kRoundTripsFlag) != 0) {
     read_round_trips(reader, frame);
   }

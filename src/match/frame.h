@@ -14,7 +14,7 @@ namespace tickwire {
 
 inline constexpr std::uint8_t kFrameFormatVersion = 3;
 // Version 1 has only input frames, without round trips and the members of groups. Version 2
-// has no abort frames, command receipts or `has_backend_request`.
+// has no abort frames, command receipts, entered objects or `has_backend_request`.
 inline constexpr std::uint8_t kOldestFrameFormatVersion = 1;
 
 // Identifies the session that holds a seat. It contains no secret.
@@ -61,6 +61,7 @@ struct FrameInput {
   Input input;
   ViewTime view_time;
   std::optional<Bytes> command;
+  std::vector<std::uint16_t> entered_indices{};  // See InputEntry.
 
   bool operator==(const FrameInput&) const = default;
 };

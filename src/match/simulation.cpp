@@ -93,6 +93,7 @@ void Simulation::begin_tick(const Frame& frame, bool is_primary) {
   is_primary_ = is_primary;
   round_trips_ = frame.round_trips;
   is_round_trip_read_.reset();
+  inputs_with_entered_objects_.clear();
   outputs_.reset(frame.tick, frame.term);
   outputs_.first_event = state_.events.get_next_sequence();
   kicked_players_.clear();
@@ -255,6 +256,10 @@ void Simulation::run_input(const FrameInput& entry) {
           .tick_rate = state_.header.spec.tick_rate,
           .view_time = entry.view_time,
           .age_ticks = static_cast<int>(state_.world.get_tick() - entry.view_time.to_tick)};
+      context.view_time.viewer = entry.player;
+      if (!entry.entered_indices.empty()) {
+        inputs_with_entered_objects_.push_back(&entry);
+      }
       setup_.game->apply_input(*this, context);
     }
   } else if (state_.header.spec.allows_fault_injection &&
@@ -304,12 +309,22 @@ void Simulation::append_event(EventType type, ByteSpan payload, Audience audienc
                          : ViewerMask{});
 }
 
+ViewTime Simulation::get_drawn_time(ViewTime time, ObjectId id) const {
+  for (const FrameInput* entry : inputs_with_entered_objects_) {
+    if (entry->player == time.viewer && entry->view_time.to_tick == time.to_tick &&
+        std::ranges::count(entry->entered_indices, id.index) > 0) {
+      return {time.to_tick, time.to_tick};
+    }
+  }
+  return time;
+}
+
 std::optional<std::int32_t> Simulation::rewind(ViewTime time, ObjectId id, IntField field) const {
-  return state_.rewind_history.rewind(time, id, field);
+  return state_.rewind_history.rewind(get_drawn_time(time, id), id, field);
 }
 
 std::optional<float> Simulation::rewind(ViewTime time, ObjectId id, FloatField field) const {
-  return state_.rewind_history.rewind(time, id, field);
+  return state_.rewind_history.rewind(get_drawn_time(time, id), id, field);
 }
 
 void Simulation::set_command_reply(std::string_view reply) {

@@ -96,6 +96,8 @@ class Simulation final : public TickContext {
   void run_backend_command(std::string_view command);
   void run_inputs(std::span<const FrameInput> inputs);
   void run_input(const FrameInput& entry);
+  // Returns the time at which the viewer of `time` has drawn the object `id`.
+  [[nodiscard]] ViewTime get_drawn_time(ViewTime time, ObjectId id) const;
 
   MatchState& state_;
   std::shared_ptr<const WorldLayout> layout_;
@@ -109,6 +111,7 @@ class Simulation final : public TickContext {
   bool is_primary_ = true;  // Game::start runs on the first primary.
   std::span<const FrameRoundTrip> round_trips_;
   std::bitset<kMaxPlayerCount + kMaxSpectatorCount> is_round_trip_read_;  // By player.
+  std::vector<const FrameInput*> inputs_with_entered_objects_;
   Frame outputs_;
   std::vector<PlayerIndex> kicked_players_;
   Status error_;

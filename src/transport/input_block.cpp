@@ -12,6 +12,7 @@ constexpr unsigned kCounterOrder = 12;
 constexpr unsigned kCountOrder = 3;
 constexpr unsigned kCommandSizeOrder = 5;
 constexpr unsigned kFractionBits = 8;
+constexpr unsigned kIndexGapOrder = 5;
 // A flag and the longest exponential-Golomb code.
 constexpr std::size_t kMaxCodeBytes = 2 * kMaxBitsPerCall / 8;
 
@@ -96,6 +97,11 @@ class EntryCoder {
     writer.write_golomb(
         encode_zigzag(to_tick - 1 - static_cast<std::int64_t>(entry.view_time.from_tick)));
     writer.write_bits(entry.view_time.fraction, kFractionBits);
+    writer.write_golomb(entry.entered_indices.size());
+    for (std::uint64_t next_index = 0; const std::uint64_t index : entry.entered_indices) {
+      writer.write_golomb(index - next_index, kIndexGapOrder);
+      next_index = index + 1;
+    }
     expected_tick_ = to_tick - 1;
   }
 
@@ -114,10 +120,23 @@ class EntryCoder {
     if (std::max(entry.view_time.from_tick, entry.view_time.to_tick) >= kMaxWireCounter) {
       reader.fail();
     }
+    read_entered_indices(reader, entry.entered_indices);
     expected_tick_ = to_tick - 1;
   }
 
  private:
+  static void read_entered_indices(BitReader& reader, std::vector<std::uint16_t>& indices) {
+    const std::uint64_t count = reader.read_golomb();
+    for (std::uint64_t index = 0; indices.size() < count; ++index) {
+      index += reader.read_golomb(kIndexGapOrder);
+      if (count > kMaxEnteredObjectCount || index > UINT16_MAX) {
+        reader.fail();
+        return;
+      }
+      indices.push_back(static_cast<std::uint16_t>(index));
+    }
+  }
+
   static void read_command(BitReader& reader, Bytes& command) {
     const std::uint64_t size = reader.read_golomb(kCommandSizeOrder);
     if (size > kMaxPlayerCommandBytes) {
@@ -142,8 +161,8 @@ void write_input_block(std::span<const InputFieldInfo> fields, InputSequence fir
   // The first counter, the count, and the eight bytes that a cursor writes ahead.
   std::size_t max_size = 3 * kMaxCodeBytes;
   for (const InputEntry& entry : entries) {
-    max_size +=
-        entry.command ? kMaxCodeBytes + entry.command->size() : (fields.size() + 3) * kMaxCodeBytes;
+    max_size += entry.command ? kMaxCodeBytes + entry.command->size()
+                              : (fields.size() + 4 + entry.entered_indices.size()) * kMaxCodeBytes;
   }
   const std::size_t first_byte = output.size();
   output.resize(first_byte + max_size);

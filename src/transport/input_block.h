@@ -10,11 +10,16 @@
 
 namespace tickwire {
 
+inline constexpr std::size_t kMaxEnteredObjectCount = 64;
+
 // A command if `command` is set, and otherwise an input.
 struct InputEntry {
   Input input;
   ViewTime view_time;
   std::optional<Bytes> command;
+  // The ascending indices of the rewindable objects that are only in the newer view of `view_time`.
+  // The client has drawn them as they are in that view.
+  std::vector<std::uint16_t> entered_indices{};
 
   bool operator==(const InputEntry&) const = default;
 };

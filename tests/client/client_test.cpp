@@ -205,6 +205,25 @@ TEST_P(DriftingClientTest, NeitherTheDelayNorTheInputQueueGrowsInTenMinutes) {
 
 INSTANTIATE_TEST_SUITE_P(FastAndSlow, DriftingClientTest, testing::Values(0.005, -0.005));
 
+using LargeDriftTest = DriftingClientTest;
+
+TEST_P(LargeDriftTest, ClientInterpolatesAndKeepsTheInputRate) {
+  clock_drift = GetParam();
+  connect();
+  play(10s);
+  render_ages_ms = {};
+  const ClientStats start_stats = get_stats();
+  const InputSequence start_sequence = last_sequence;
+  play(20s);
+
+  EXPECT_NEAR(static_cast<double>(last_sequence - start_sequence) / 20, 60, 0.5);
+  EXPECT_LE(render_ages_ms.get_percentile(0.5), 100);
+  EXPECT_LT(get_stats().starved_frame_count - start_stats.starved_frame_count,
+            (get_stats().frame_count - start_stats.frame_count) / 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(FastAndSlow, LargeDriftTest, testing::Values(-0.08, -0.025, 0.025, 0.07));
+
 TEST_F(ClientTest, TheDelayReturnsToItsTargetAfterStepsOfTheRoundTripTime) {
   connect();
   for (const double rtt_ms : {40, 200, 40}) {

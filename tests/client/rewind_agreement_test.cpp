@@ -4,7 +4,6 @@
 #include <limits>
 
 #include "match/rewind_history.h"
-#include "support/known_failure.h"
 #include "tickwire/render_frame.h"
 #include "world/world_access.h"
 
@@ -64,16 +63,6 @@ TEST_F(RewindAgreementTest, TimeInsideTheHistoryIsKeptIfItsOlderViewIsOutside) {
   // The history starts at tick 82.
   EXPECT_EQ(history.rewind({80, 84, 192}, id, x), 8300);
   EXPECT_EQ(history.rewind({80, 84, 64}, id, x), 8200);
-}
-
-using RewindKnownIssueTest = RewindAgreementTest;
-
-TEST_F(RewindKnownIssueTest, ObjectThatHasJustEnteredTheViewIsRewoundToWhereItWasDrawn) {
-  to.set(id, x, 100);
-  const RenderFrame frame = record_frame();
-  from.despawn(id);  // The client's older view lacks it.
-  ASSERT_EQ(frame.blend(id, x), 100);
-  test::expect_known_failure([&] { EXPECT_EQ(history.rewind(frame.get_view_time(), id, x), 100); });
 }
 
 }  // namespace

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "transport/input_block.h"
+#include "world/bit_set.h"
+
 namespace tickwire {
 namespace {
 
@@ -24,6 +27,21 @@ std::size_t compute_min_view_count(const ClientOptions& options, int tick_rate) 
   const auto delay_ticks =
       static_cast<std::size_t>(options.max_interpolation_delay * tick_rate / 1s);
   return std::clamp<std::size_t>(3 * (delay_ticks + 2), kMinViewCount, UINT8_MAX - 1);
+}
+
+void list_entered_objects(const World& from, const World& to, std::vector<std::uint16_t>& indices) {
+  indices.clear();
+  const TypeRange* range = to.get_layout().ranges.data();
+  for (const TypeInfo& type : to.get_schema().get_types()) {
+    const ConstMaskSpan from_blocks = get_blocks(from.get_alive_mask().get_words(), *range);
+    const ConstMaskSpan to_blocks = get_blocks(to.get_alive_mask().get_words(), *range);
+    for (std::size_t block = 0; type.options.rewindable && block < to_blocks.size(); ++block) {
+      for_each_bit(
+          to_blocks[block] & ~from_blocks[block], range->first_index + 64 * block,
+          [&](std::size_t index) { indices.push_back(static_cast<std::uint16_t>(index)); });
+    }
+    ++range;
+  }
 }
 
 }  // namespace
@@ -94,7 +112,20 @@ RenderTime ReplicatedState::advance_render_time(double arriving_tick, TimePoint 
   const RenderTime time = interpolator_.select_frame(
       decoder_.get_ticks(), arriving_tick, to_seconds(now.time_since_epoch()) * session_.tick_rate);
   drawn_time_ = time.get_view_time();
+  entered_indices_.clear();
   return time;
+}
+
+RenderFrame ReplicatedState::make_render_frame(RenderTime time) {
+  list_entered_objects(decoder_.get_view(time.from_tick), decoder_.get_view(time.to_tick),
+                       entered_indices_);
+  // An input cannot list that many, as after a teleport into a crowd. So nothing is blended.
+  if (entered_indices_.size() > kMaxEnteredObjectCount) {
+    entered_indices_.clear();
+    time = {time.to_tick, time.to_tick, 0};
+    drawn_time_ = time.get_view_time();
+  }
+  return {decoder_.get_view(time.from_tick), decoder_.get_view(time.to_tick), time.fraction};
 }
 
 ViewTime ReplicatedState::get_view_time() const {

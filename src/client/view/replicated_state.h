@@ -34,8 +34,14 @@ class ReplicatedState {
   // The remaining functions require a view.
   void predict_input(InputSequence sequence, const Input& input, TimePoint input_time);
   [[nodiscard]] RenderTime advance_render_time(double arriving_tick, TimePoint now);
+  // Requires that `time` is the last result of `advance_render_time`.
+  [[nodiscard]] RenderFrame make_render_frame(RenderTime time);
   // Returns the time of the last frame, or of the newest view if there was no frame.
   [[nodiscard]] ViewTime get_view_time() const;
+  // Returns InputEntry::entered_indices for that time.
+  [[nodiscard]] const std::vector<std::uint16_t>& get_entered_indices() const {
+    return entered_indices_;
+  }
   [[nodiscard]] const World& get_predicted_world() const;
   [[nodiscard]] double get_smoothing_offset(ObjectId id, Column column, TimePoint now) const;
 
@@ -46,6 +52,7 @@ class ReplicatedState {
   Interpolator interpolator_;
   std::optional<InputPredictor> predictor_;
   std::optional<ViewTime> drawn_time_;
+  std::vector<std::uint16_t> entered_indices_;
   ClientStats counters_;
 };
 

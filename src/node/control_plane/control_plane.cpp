@@ -174,6 +174,7 @@ ControlPlaneStats ControlPlane::get_stats() const {
   return {.outbox_file_count = outbox.get_file_count(),
           .pending_upload_count = outbox.get_pending_count(),
           .last_upload_time = outbox.get_last_upload_time(),
+          .has_unreadable_data = outbox.has_unreadable_data(),
           .is_empty = implementation_->is_empty()};
 }
 

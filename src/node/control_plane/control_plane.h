@@ -16,6 +16,7 @@ struct ControlPlaneStats {
   std::size_t pending_upload_count = 0;  // Outbox files whose data the store may lack.
   // While uploads are pending: when the store last accepted a part of one.
   TimePoint last_upload_time = TimePoint::min();
+  bool has_unreadable_data = false;
   bool is_empty = false;  // A drain or cordon waits for nothing but requests.
 };
 

@@ -59,8 +59,8 @@ void InputBuffer::take_inputs(PlayerIndex player, std::vector<FrameInput>& outpu
     } else {
       ++input_count;
     }
-    output.push_back(
-        {player, front_sequence_++, entry->input, entry->view_time, std::move(entry->command)});
+    output.push_back({player, front_sequence_++, entry->input, entry->view_time,
+                      std::move(entry->command), std::move(entry->entered_indices)});
   }
   queue_.erase(queue_.begin(), entry);
   credit_ -= input_count;

@@ -363,6 +363,10 @@ Status NodeProcess::supervise() {
 }
 
 Status NodeProcess::check_pending_uploads() const {
+  if (get_control_state().stats.has_unreadable_data) {
+    return {StatusCode::kUnavailable,
+            "the store may lack the data of unreadable files; keep this node's disk"};
+  }
   const std::size_t file_count = get_control_state().stats.pending_upload_count;
   return file_count == 0
              ? Status()

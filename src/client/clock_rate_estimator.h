@@ -1,0 +1,39 @@
+// Measures how fast the server's clock runs relative to the client's.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "common/time.h"
+
+namespace tickwire {
+
+// Takes the median drift of the shortest delay per interval, so that neither jitter nor a change of
+// the route, a failover or a short backlog counts as drift.
+class ClockRateEstimator {
+ public:
+  // `server_time` is the scheduled time of a tick that has arrived at `now`, since tick 0.
+  void record_arrival(Duration server_time, TimePoint now);
+  // Returns the server's seconds per second of the client. It is exactly 1 for an ordinary clock.
+  [[nodiscard]] double get_rate() const { return rate_; }
+  // Returns `now` on a continuous clock that runs at the server's rate.
+  [[nodiscard]] TimePoint correct_time(TimePoint now) const;
+
+ private:
+  struct Interval {
+    TimePoint start_time;
+    TimePoint min_origin;  // The earliest arrival time minus server time.
+  };
+
+  void record_drift(double drift, TimePoint now);
+
+  std::optional<Interval> previous_interval_;
+  std::optional<Interval> interval_;
+  std::array<float, 21> drifts_{};  // A ring.
+  std::size_t drift_count_ = 0;
+  double rate_ = 1;
+  TimePoint rate_change_time_;
+  Duration correction_{};  // At `rate_change_time_`.
+};
+
+}  // namespace tickwire
