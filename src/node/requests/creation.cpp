@@ -1,5 +1,7 @@
 #include "node/requests/creation.h"
 
+#include <fmt/ranges.h>
+
 #include "match/match_id.h"
 #include "node/placement/replica_placer.h"
 #include "node/requests/forwarding.h"
@@ -25,6 +27,10 @@ bool is_build_registered(const StoredNodes& stored, const std::string& build) {
 }
 
 class Creation : public std::enable_shared_from_this<Creation> {
+  auto bind_method(auto method, auto... arguments) {
+    return std::bind_front(method, shared_from_this(), std::move(arguments)...);
+  }
+
  public:
   Creation(ServiceContext& context, MatchLocator& locator, ReplicaPlacer& placer, MatchSpec spec,
            OperationPointer operation, std::function<bool()> is_draining)
@@ -46,10 +52,6 @@ class Creation : public std::enable_shared_from_this<Creation> {
   }
 
  private:
-  auto bind_method(auto method, auto... arguments) {
-    return std::bind_front(method, shared_from_this(), std::move(arguments)...);
-  }
-
   void schedule_retry(std::string cause) {
     operation_->schedule_retry(std::move(cause), bind_method(&Creation::start_attempt));
   }

@@ -1,5 +1,7 @@
 #include "node/requests/results.h"
 
+#include <fmt/ranges.h>
+
 #include "node/services/event_page.h"
 
 namespace tickwire {
