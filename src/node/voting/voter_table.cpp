@@ -41,7 +41,7 @@ VoterTable::VoterTable(WorkerContext& context) : context_(context) {
   context_.messages.subscribe<AdoptRecord>([this](const AdoptRecord& message) {
     for (const VoterId id : list_voter_ids(message.record.config.incarnation)) {
       if (const std::shared_ptr<Voter>& voter = entries_.at(id).voter) {
-        voter->adopt_record(message.record, context_.get_now());
+        voter->adopt_published_record(message.record, context_.get_now());
       }
     }
   });
@@ -192,7 +192,7 @@ VoterDescription VoterTable::describe_voter(const DescribeVoterRequest& request)
   if (!entry.voter || entry.voter->is_stopped()) {
     return {.state = VoterState::kStopped, .record = entry.published};
   }
-  entry.voter->adopt_record(request.record, context_.get_now());
+  entry.voter->adopt_published_record(request.record, context_.get_now());
   const VoterStatus status = entry.voter->get_status(context_.get_now());
   return {.state = VoterState::kLive,
           .record = entry.published,
@@ -251,7 +251,7 @@ bool VoterTable::is_needed(const Entry& entry) const {
     idle_timeout = entry.is_released || entry.published.is_final() ? kDrainingFinalIdleTimeout
                                                                    : kDrainingIdleTimeout;
   }
-  return !entry.voter->is_dismissed(context_.get_now()) &&
+  return !entry.voter->is_stopped() && !entry.voter->is_dismissed(context_.get_now()) &&
          context_.get_now() - entry.voter->get_request_time() < idle_timeout;
 }
 
