@@ -26,7 +26,7 @@ void answer_history_request(ReplicaEvents* events, const ReadHistoryRequest& req
     return;
   }
   events->read_history(request.first_sequence, request.end_sequence,
-                       std::clamp(request.byte_count, kMinBatchBytes, kCopyChunkBytes),
+                       std::clamp(request.byte_count, kMinBatchBytes, kMaxHistoryBatchBytes),
                        [respond](const Result<EventLog>& batch) {
                          respond(batch.is_ok() ? std::optional(batch->save_all()) : std::nullopt);
                        });
@@ -40,7 +40,7 @@ HistoryFetcher::HistoryFetcher(WorkerContext& context, ReplicaEvents& events,
       match_id_(spec.match_id),
       incarnation_(spec.identity.incarnation),
       handlers_(std::move(handlers)),
-      batch_bytes_(kCopyChunkBytes / 4),
+      batch_bytes_(kMaxHistoryBatchBytes / 4),
       timeout_(4 * kMinRequestTimeout),
       report_time_(context.get_now() + kReportDelay) {
   schedule_request(context_.get_now());
@@ -123,7 +123,7 @@ void HistoryFetcher::handle_response(const Result<ReadHistoryRequest::Response>&
   }
   failure_count_ = 0;
   report_time_ = now + kReportDelay;
-  batch_bytes_ = std::min(2 * batch_bytes_, kCopyChunkBytes);
+  batch_bytes_ = std::min(2 * batch_bytes_, kMaxHistoryBatchBytes);
   timeout_ = std::clamp(2 * (now - send_time), kMinRequestTimeout, kMaxRequestTimeout);
   journal_.append_history({first, batch.get_next_sequence(), **response},
                           /*is_last=*/batch.get_next_sequence() == end);

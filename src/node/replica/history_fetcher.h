@@ -1,8 +1,8 @@
 // Copies the events that precede a new replica's seed at a bounded rate, from the other members
-// or from the archive files of former ones.
+// or from the outbox files of former ones.
 #pragma once
 
-#include "node/archive/archive_calls.h"
+#include "node/outbox/outbox_messages.h"
 #include "node/replica/replica_events.h"
 #include "node/replica/replica_journal.h"
 
@@ -37,7 +37,7 @@ class HistoryFetcher {
   HistoryFetcher(WorkerContext& context, ReplicaEvents& events, ReplicaJournal& journal,
                  const MatchSpec& spec, Handlers handlers);
 
-  // `worker` has an archive file of the match.
+  // `worker` has an outbox file of the match.
   void add_archive_source(const WorkerEndpoint& worker);
 
  private:

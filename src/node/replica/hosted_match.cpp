@@ -146,15 +146,15 @@ void HostedMatch::write_outbox_file(ActiveStage& active) {
   if (replica_.get_role() == ReplicaRole::kDiscarded) {
     discard_reason = replica_.get_discard_reason().get_message();
   }
-  if (discard_reason && (replica_.get_revision() == 0 || replica_.get_last_tick() == 0)) {
+  if (discard_reason && replica_.get_revision() == 0) {
     events.remove_spool();
     runner_->get_journal().append_close(CloseKind::kDiscarded, *discard_reason);
     return;
   }
-  services_.outbox.archive_replica(id_, runner_->get_match(), events.get_spool(),
-                              events.get_missing_history_term(), active.get_follower().copy_unapplied_frames(),
-                              replica_.get_saved_tick(), get_age(),
-                              {replica_.get_config(), replica_.get_revision()}, discard_reason);
+  services_.outbox.archive_replica(
+      id_, runner_->get_match(), events.get_spool(), events.get_missing_history_term(),
+      active.get_follower().copy_unapplied_frames(), replica_.get_saved_tick(), get_age(),
+      {replica_.get_config(), replica_.get_revision()}, discard_reason);
 }
 
 void HostedMatch::poll_replica() {
@@ -272,7 +272,8 @@ void HostedMatch::abort_match(std::string reason) {
 void HostedMatch::confirm_record(Callback<bool> callback) {
   // After a long pause, the time of a tick is that of a shifted schedule.
   const Tick tick = replica_.get_replicated_tick();
-  const TimePoint progress_time = std::min(replica_.get_tick_time(tick), replica_.get_release_time());
+  const TimePoint progress_time =
+      std::min(replica_.get_tick_time(tick), replica_.get_release_time());
   if (replica_.get_role() == ReplicaRole::kPrimary && tick > 0 &&
       worker_.get_now() - progress_time <= worker_.options.failure_timeout) {
     callback(true);
@@ -436,7 +437,9 @@ std::size_t HostedMatch::count_spectator_sessions() const {
 }
 
 Duration HostedMatch::get_age() const {
-  return creation_ && !creation_->has_match_started() ? Duration() : worker_.get_now() - replica_.get_start_time();
+  return creation_ && !creation_->has_match_started()
+             ? Duration()
+             : worker_.get_now() - replica_.get_start_time();
 }
 
 }  // namespace tickwire

@@ -28,7 +28,8 @@ MatchStatus get_match_status(const HostedMatch& match, const MatchRunner& runner
                         .snapshot_rate_limit =
                             std::min(match.get_snapshot_rate_limit(), match.get_spec().tick_rate),
                         .start_time = replica.get_start_time(),
-                        .report_time = now, .ready_standby_nodes = std::move(ready_standby_nodes)}};
+                        .report_time = now,
+                        .ready_standby_nodes = std::move(ready_standby_nodes)}};
 }
 
 struct TokenAddresses {
@@ -83,7 +84,10 @@ ControlResponse issue_token(const IssueTokenRequest& request, const Replica& rep
                            .build = config.build,
                            .schema_hash = context.schema_hash,
                            .issue_time = now,
-                           .expiry_time = now + request.lifetime, .incarnation = config.incarnation, .issue_term = config.term, .issue_tick = replica.get_last_tick()};
+                           .expiry_time = now + request.lifetime,
+                           .incarnation = config.incarnation,
+                           .issue_term = config.term,
+                           .issue_tick = replica.get_last_tick()};
   const TokenAddresses list = list_token_addresses(config, context.nodes->get_nodes());
   Result<std::string> token =
       issue_connect_token(*context.options.keyring, claims, list.addresses,
@@ -124,8 +128,9 @@ void answer_query(const ControlRequest& request, const HostedMatch& match, Match
   } else if (const auto* const events = std::get_if<ReadEventsRequest>(&request)) {
     read_events(*events, runner, match.get_replica().get_saved_tick(), respond);
   } else {
-    respond({Outcome::kAnswered, {make_error(StatusCode::kFailedPrecondition,
-                                       R"(match "{}" is still running)", get_match_id(request))}});
+    respond({Outcome::kAnswered,
+             {make_error(StatusCode::kFailedPrecondition, R"(match "{}" is still running)",
+                         get_match_id(request))}});
   }
 }
 
@@ -140,7 +145,8 @@ ServeResponse make_unanswered_response(const HostedMatch* match, Outcome outcome
 
 class RequestServer {
  public:
-  RequestServer(WorkerContext& context, MatchTable& matches) : context_(context), matches_(matches) {}
+  RequestServer(WorkerContext& context, MatchTable& matches)
+      : context_(context), matches_(matches) {}
 
   void serve_call(const ServeRequest& call, const Callback<ServeResponse>& respond) {
     HostedMatch* const match = find_serving_replica(call);
@@ -172,8 +178,9 @@ class RequestServer {
     const Match& state = *match.find_match();
     MatchRunner* const runner = match.find_leading_runner();
     const auto* const command = std::get_if<SendCommandRequest>(&request);
-    if (auto repeat = command != nullptr ? find_command_response(state, *command, replica.get_saved_tick())
-                                          : std::nullopt) {
+    if (auto repeat = command != nullptr
+                          ? find_command_response(state, *command, replica.get_saved_tick())
+                          : std::nullopt) {
       respond({Outcome::kAnswered, *std::move(repeat)});
     } else if (!match.is_active() || (runner != nullptr && state.is_over()) ||
                (match.is_primary() && state.get_abort())) {
@@ -206,14 +213,16 @@ class RequestServer {
       match.abort_match(fmt::format("the backend aborted the match{}{}",
                                     request.reason.empty() ? "" : ": ", request.reason));
     }
-    respond(make_unanswered_response(&match, can_abort ? Outcome::kFinishing : Outcome::kNotPrimary));
+    respond(
+        make_unanswered_response(&match, can_abort ? Outcome::kFinishing : Outcome::kNotPrimary));
   }
 
   // `match` calls the callback of `confirm_record` before it is destroyed.
   void serve_query(const ControlRequest& request, HostedMatch& match,
                    const Callback<ServeResponse>& respond) {
     match.confirm_record([this, request, respond, &match](bool is_confirmed) {
-      if (MatchRunner* const runner = match.find_leading_runner(); is_confirmed && runner != nullptr) {
+      if (MatchRunner* const runner = match.find_leading_runner();
+          is_confirmed && runner != nullptr) {
         answer_query(request, match, *runner, context_.get_now(), respond);
       } else {
         respond(make_unanswered_response(&match, Outcome::kNotPrimary));
@@ -230,7 +239,8 @@ class RequestServer {
     };
     const auto answer = [=, this, &match](bool is_confirmed) {
       respond(is_confirmed && may_resume()
-                  ? ServeResponse{Outcome::kAnswered, issue_token(request, match.get_replica(), context_)}
+                  ? ServeResponse{Outcome::kAnswered,
+                                  issue_token(request, match.get_replica(), context_)}
                   : make_unanswered_response(&match, Outcome::kNotPrimary));
     };
     may_resume() ? match.confirm_record(answer) : answer(false);
@@ -255,13 +265,13 @@ void serve_primary_requests(WorkerContext& context, MatchTable& matches) {
         const HostedMatch* const match = matches.find_replica(request.replica_id);
         respond(read_final_log(match == nullptr ? nullptr : &match->get_replica(), request.offset));
       });
-  context.rpc.serve<AreEventsDurableRequest>(
-      [&matches](const AreEventsDurableRequest& request, const Callback<bool>& respond) {
+  context.rpc.serve<OfferHistoryRequest>(
+      [&matches](const OfferHistoryRequest& request, const Callback<bool>& respond) {
         HostedMatch* const match = matches.find_replica(request.replica_id);
         if (match != nullptr) {
           match->add_history_source(request.holder);
         }
-        respond(match != nullptr && match->get_replica().has_durable_standby(request.first_event));
+        respond(match != nullptr);
       });
   const auto server = std::make_shared<RequestServer>(context, matches);
   context.rpc.serve<ServeRequest>(std::bind_front(&RequestServer::serve_call, server));
