@@ -94,7 +94,8 @@ class MigrationTest : public StoreTest {
       const Event& event = page.events.at(expected["sequence"].get<std::size_t>() - 1).event;
       EXPECT_EQ(event.tick, expected["tick"]);
       EXPECT_EQ(event.type.index, expected["type"]);
-      EXPECT_EQ(encode_standard_base64(to_string_view(event.payload)), expected["payload_base64"]);
+      EXPECT_EQ(encode_standard_base64(to_string_view(event.payload)),
+                expected.value("payload_base64", ""));
     }
     if (!answer.contains("result")) {
       EXPECT_EQ(record.phase, MatchPhase::kAborted);
