@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "node/services/spec_hash.h"
 
 namespace tickwire {
 namespace {
@@ -70,6 +71,11 @@ class Planner {
       }
     } else if (is_owner) {
       std::ranges::copy(group, std::back_inserter(matches_.front().copies));
+      for (const auto& [replica_id, position] : owner_.archived_positions) {
+        if (position <= summary.position) {
+          matches_.front().contained_replica_ids.push_back(replica_id);
+        }
+      }
     } else if (std::ranges::all_of(group, [&](const OldCopy& copy) { return is_foreign(copy); })) {
       add_warning(group, "is not imported: it was written under another etcd or key prefix");
     } else if (summary.position.tick > 0) {  // Otherwise it is of an interrupted creation.
@@ -78,7 +84,9 @@ class Planner {
   }
 
   std::vector<PlannedMatch> finish(bool has_cluster_stopped) && {
-    for (auto& [report, copies, owned_id] : matches_) {
+    for (PlannedMatch& match : matches_) {
+      MatchReport& report = match.report;
+      const std::vector<OldCopy>& copies = match.copies;
       MatchConfig& record = report.record;
       if (!has_cluster_stopped && !report.is_unused) {
         record = MatchConfig{RecordIdentity{record}};
@@ -97,6 +105,7 @@ class Planner {
       if (record.build.empty() && !copies.empty()) {
         record.build = copies.front().summary.build;
         record.spec_hash = copies.front().summary.identity.spec_hash;
+        record.stated_defaults = kUnknownStatedDefaults;
       }
     }
     return std::move(matches_);

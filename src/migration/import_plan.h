@@ -8,9 +8,10 @@
 namespace tickwire {
 
 struct PlannedMatch {
-  MatchReport report;           // Without copies.
-  std::vector<OldCopy> copies;  // To upload, in this order.
-  bool owned_id = true;         // In the old cluster.
+  MatchReport report;                              // Without copies.
+  std::vector<OldCopy> copies;                     // To upload, in this order.
+  bool owned_id = true;                            // In the old cluster.
+  std::vector<ReplicaId> contained_replica_ids{};  // Members whose logs add nothing to `copies`.
 };
 
 // Returns the incarnations of `match_id`, with the id's owner first. `copies` are all of that id,

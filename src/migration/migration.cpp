@@ -150,6 +150,13 @@ class Importer {
         is_complete = receipt->is_complete;
       }
     }
+    if (!is_complete && !match.contained_replica_ids.empty()) {
+      MatchReport report = match.report;
+      for (const ReplicaId replica_id : match.contained_replica_ids) {
+        report.copies.push_back({replica_id});
+      }
+      TICKWIRE_RETURN_IF_ERROR(call_store(StoreReportMatches{{report}}));
+    }
     const Result<MatchLookup> lookup =
         call_store(StoreGetMatch{match.report.match_id, match.report.record.incarnation});
     TICKWIRE_RETURN_IF_ERROR(lookup);

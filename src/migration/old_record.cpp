@@ -3,11 +3,15 @@
 #include <nlohmann/json.hpp>
 
 #include "common/error.h"
+#include "node/services/spec_hash.h"
 
 namespace tickwire {
 namespace {
 
 using Json = nlohmann::json;
+
+constexpr std::string_view kRestoredEndReason =
+    "the match's record was restored from a node's disk";
 
 // These functions throw for a missing or malformed field.
 std::uint64_t parse_id(const Json& text) {
@@ -43,6 +47,26 @@ MatchPhase parse_phase(const std::string& name) {
   throw std::invalid_argument("the phase is unknown");
 }
 
+std::map<ReplicaId, LogPosition> parse_archived_positions(const Json& object,
+                                                          const MatchConfig& config) {
+  std::map<std::string, LogPosition> node_positions;
+  LogPosition max_position;
+  for (const Json& copy : object.value("archive_copies", Json::array_t())) {
+    node_positions[copy.at("node").get<std::string>()] = parse_position(copy);
+    max_position = std::max(max_position, parse_position(copy));
+  }
+  for (const std::string& node : object.value("unlisted_nodes", std::vector<std::string>())) {
+    node_positions.try_emplace(node, max_position);
+  }
+  std::map<ReplicaId, LogPosition> positions;
+  for (const VoterEndpoint& member : config.list_voters()) {
+    if (node_positions.contains(member.worker.node)) {
+      positions[member.id] = node_positions.at(member.worker.node);
+    }
+  }
+  return positions;
+}
+
 OldRecord parse_record(const Json& object) {
   if (object.at("version") != 1) {
     throw std::invalid_argument("the version is not 1");
@@ -67,6 +91,10 @@ OldRecord parse_record(const Json& object) {
   config.abort_cause =
       config.phase == MatchPhase::kAborted ? AbortCause::kUnknown : AbortCause::kNone;
   object.at("end_reason").get_to(config.end_reason);
+  if (config.incarnation == 0 || config.end_reason == kRestoredEndReason) {
+    config.stated_defaults = kUnknownStatedDefaults;
+  }
+  record.archived_positions = parse_archived_positions(object, config);
   const std::uint64_t end_time_ms = object.at("end_time_ms");
   if (std::cmp_greater(end_time_ms, Duration::max() / std::chrono::milliseconds(1))) {
     throw std::invalid_argument("end_time_ms is out of range");

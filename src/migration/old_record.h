@@ -16,6 +16,9 @@ struct AcknowledgedRange {
 struct OldRecord {
   MatchConfig config;  // Its incarnation is 0 if a release before 0.4.0 wrote it.
   std::optional<AcknowledgedRange> acknowledged_range;
+  // For each member whose node has written its archive file: a position that contains its log.
+  // Another replica's longer copy may have replaced that file.
+  std::map<ReplicaId, LogPosition> archived_positions{};
 };
 
 // Returns kDataLoss for malformed `text`.

@@ -129,11 +129,11 @@ class RequestHandler {
       return make_error(StatusCode::kInvalidArgument, "{} reports exceed the limit of {}",
                         reports.size(), kMaxReportsPerRequest);
     }
-    // All transactions take their locks in this order, so none deadlock.
+    // All transactions lock their ids in ascending order, to avoid deadlocks.
     std::vector<std::size_t> indices(reports.size());
     std::iota(indices.begin(), indices.end(), 0);
     std::ranges::sort(indices, {}, [&](const std::size_t& index) {
-      return std::tie(reports[index].match_id, reports[index].record.incarnation, index);
+      return std::tie(reports[index].match_id, index);
     });
     std::vector<MatchReceipt> receipts(reports.size());
     for (const std::size_t index : indices) {

@@ -112,7 +112,7 @@ struct MatchReceipt {
 };
 
 // Creates missing rows, and returns one receipt for each report. It stores a copy that needs no
-// pages at once.
+// pages at once. Of several new incarnations of an id, the first owns it.
 struct StoreReportMatches {
   using Response = std::vector<MatchReceipt>;
   std::vector<MatchReport> reports;

@@ -120,6 +120,11 @@ TEST_P(StoreConformanceTest, ReceiptsHaveTheOrderOfTheReports) {
                                     Field(&MatchReceipt::has_final_record, false)));
 }
 
+TEST_P(StoreConformanceTest, FirstReportOfABatchOwnsTheId) {
+  call(StoreReportMatches{{{"m", 2, ended}, {"m", 2, make_record(MatchPhase::kEnded, 1)}}});
+  EXPECT_EQ(get_match().record, ended);
+}
+
 TEST_P(StoreConformanceTest, ResultIsStoredOnceAndReadInPages) {
   EXPECT_EQ(upload_copy(ended, make_final_copy(1, 21)), 21);
   EXPECT_EQ(upload_copy(ended, make_final_copy(2, 21)), 0);

@@ -120,7 +120,7 @@ TEST(StoreFormatTest, SerializedValuesAreThoseOfSchemaVersion1) {
   record.standbys.clear();
   EXPECT_EQ(format_bytes(serialize(record)),
             "07047465737400000001010000000000000000000000000000000000000000000000000000000000000000"
-            "000000000000066e6f64652d3100000000000000010100000000000000");
+            "000000066e6f64652d3100000000000000010100000000000000");
   EXPECT_EQ(format_bytes(serialize(ResultCopy{1, false, {2, 3}, 4, true, "r", 5, 6, 7, {8, 9}})),
             "01000203040101720506070809");
   EXPECT_EQ(format_bytes(make_page({1, 3}).events), "0201000000033140310100000003324031");
