@@ -50,7 +50,7 @@ void add_scenario_run_commands(CommandLine& command_line) {
   const auto arguments = std::make_shared<RunArguments>();
   CLI::App& command = command_line.add_command(
       get_scenario_group(command_line), "run",
-      "Play a scenario on real processes, sockets, disks and etcd, and check the result",
+      "Play a scenario on real processes, sockets, disks and PostgreSQL, and check the result",
       [arguments, &command_line] {
         return report_result(run_scenario(*arguments, command_line.get_application()));
       });

@@ -95,19 +95,23 @@ void print_sweep_summary(const SweepSummary& summary, bool prints_json) {
                         {"fault_count", summary.fault_count},
                         {"primary_change_count", summary.primary_change_count},
                         {"matches_aborted", summary.aborted_match_count},
+                        {"matches_unresolved", summary.unresolved_match_count},
                         {"checked",
                          {{"inputs", summary.checked.inputs},
                           {"events", summary.checked.events},
                           {"snapshots", summary.checked.snapshots},
+                          {"records", summary.checked_record_count},
                           {"deletions", summary.checked_deletion_count}}}};
     fmt::print("{}\n", report.dump(2));
     return;
   }
-  fmt::print("{} seeds: {} faults, {} primary changes, {} aborted matches\n", summary.seed_count,
-             summary.fault_count, summary.primary_change_count, summary.aborted_match_count);
-  fmt::print("checked: {} inputs, {} events, {} snapshots, {} deletions of archive files\n",
-             summary.checked.inputs, summary.checked.events, summary.checked.snapshots,
-             summary.checked_deletion_count);
+  fmt::print("{} seeds: {} faults, {} primary changes, {} aborted and {} unresolved matches\n",
+             summary.seed_count, summary.fault_count, summary.primary_change_count,
+             summary.aborted_match_count, summary.unresolved_match_count);
+  fmt::print(
+      "checked: {} inputs, {} events, {} snapshots, {} records, {} deletions of outbox files\n",
+      summary.checked.inputs, summary.checked.events, summary.checked.snapshots,
+      summary.checked_record_count, summary.checked_deletion_count);
   for (const auto& [issue, seeds] : summary.known_issue_seeds) {
     fmt::print("KNOWN ISSUE {}: {} seeds, the first is {}\n", issue, seeds.size(), *seeds.begin());
   }

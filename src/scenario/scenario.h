@@ -155,7 +155,7 @@ enum class FaultTrigger : std::uint8_t { kNone, kTakeover, kReconfiguration, kHa
 
 enum class StoreMemberState : std::uint8_t { kRunning, kPaused, kKilled };
 
-// Returns what `action` does to an etcd member, or nullopt if it does not apply to one. A member
+// Returns what `action` does to a store member, or nullopt if it does not apply to one. A member
 // keeps its data directory, and to the rest of the cluster an isolated member is a paused one.
 [[nodiscard]] constexpr std::optional<StoreMemberState> get_store_member_state(FaultAction action) {
   if (action <= FaultAction::kPowerLoss || action == FaultAction::kDrain) {

@@ -23,12 +23,6 @@ constexpr Duration kRecoveryTime = 3s;
 
 // A shorter level load fits in kPrimaryFaultTimeout along with the rest of a failover.
 constexpr Duration kMinExemptLoadTime = 500ms;
-// A primary of a small cluster restores its deleted record within this time.
-constexpr Duration kRecordRestorationTime = 5s;
-
-constexpr std::string_view kRolledBackRecordIssue = "MatchOutlivesTheLossOfTheStoresRevisions";
-constexpr std::string_view kDeletedRecordIssue =
-    "PlayResumesIfThePrimaryFailsWhileTheRecordIsDeleted";
 
 using FaultFilter = bool (*)(const Fault&, const Scenario&);
 using Members = std::span<const PlacedReplica>;  // From the primary on.
@@ -37,14 +31,18 @@ bool is_replica_loss(const Fault& fault, const Scenario& /*scenario*/) {
   return takes_replicas(fault.action);
 }
 
-// Such a replica cannot take over or replace another.
-bool prevents_failover(const Fault& fault, const Scenario& scenario) {
-  return disables_replicas(fault, scenario) || fault.action == FaultAction::kIsolateFromStore;
+bool disables_voters(const Fault& fault, const Scenario& scenario) {
+  return takes_replicas(fault.action) ||
+         (fault.action == FaultAction::kSlowNetwork && disables_replicas(fault, scenario));
+}
+
+bool ends_process(const Fault& fault, const Scenario& /*scenario*/) {
+  return is_kill(fault.action);
 }
 
 // Such a node cannot take a new replica. One with a slow network still can.
 bool prevents_placement(const Fault& fault, const Scenario& scenario) {
-  return (prevents_failover(fault, scenario) && fault.action != FaultAction::kSlowNetwork) ||
+  return (disables_replicas(fault, scenario) && fault.action != FaultAction::kSlowNetwork) ||
          fault.action == FaultAction::kDrain || fault.action == FaultAction::kDiskFull;
 }
 
@@ -127,6 +125,64 @@ bool has_two_hits(const RunState& state, const TrackedMatch& match, const TimeIn
       });
 }
 
+// True if the voters without a hit were no quorum at some time in `interval`.
+bool has_lost_majority(const RunState& state, std::span<const PlacedReplica> voters,
+                       const TimeInterval& interval, FaultFilter filter) {
+  std::vector<std::vector<TimeInterval>> hits;
+  for (const PlacedReplica& voter : voters) {
+    hits.push_back(list_hits(state, voter, filter));
+  }
+  // The number of lost voters is greatest at the start of some hit.
+  return std::ranges::any_of(hits | std::views::join, [&](const TimeInterval& hit) {
+    const TimeInterval instant = TimeInterval::of_instant(hit.intersect(interval).start);
+    const auto lost_count = std::ranges::count_if(
+        hits, [&](const auto& voter_hits) { return instant.overlaps_any(voter_hits); });
+    return hit.overlaps(interval) && lost_count >= 2 && 2 * lost_count >= std::ssize(voters);
+  });
+}
+
+// One of two voters decides alone once the other's node has restarted, but not before.
+bool was_one_of_two_down(const RunState& state, std::span<const PlacedReplica> voters,
+                         const TimeInterval& interval) {
+  return voters.size() == 2 && std::ranges::any_of(voters, [&](const PlacedReplica& voter) {
+           return std::ranges::any_of(state.faults.get_faults(voter.node_index),
+                                      [&](const AppliedFault& applied) {
+                                        return disables_voters(applied.fault, state.scenario) &&
+                                               applied.interval.overlaps(interval);
+                                      });
+         });
+}
+
+// Calls `predicate(voters, part)` for each observed set of voters.
+bool holds_for_any_voters(const RunState& state, const TrackedMatch& match,
+                          const TimeInterval& interval, const auto& predicate) {
+  TimePoint end_time = kNever;
+  for (const ObservedVoters& observed : std::views::reverse(state.get_voter_history(match))) {
+    if (predicate(observed.voters, interval.intersect({observed.time, end_time}))) {
+      return true;
+    }
+    end_time = observed.time;
+  }
+  return false;
+}
+
+bool had_no_quorum(const RunState& state, const TrackedMatch& match, const TimeInterval& interval) {
+  return holds_for_any_voters(state, match, interval,
+                              [&](Members voters, const TimeInterval& part) {
+                                return has_lost_majority(state, voters, part, disables_voters) ||
+                                       was_one_of_two_down(state, voters, part);
+                              });
+}
+
+// Voters do not survive their processes, so such a match can only be aborted by outcome recovery.
+bool was_majority_killed(const RunState& state, const TrackedMatch& match,
+                         const TimeInterval& interval) {
+  return holds_for_any_voters(state, match, interval,
+                              [&](Members voters, const TimeInterval& part) {
+                                return has_lost_majority(state, voters, part, ends_process);
+                              });
+}
+
 TimeInterval extend_start(const TimeInterval& interval, Duration duration) {
   return {interval.start - duration, interval.end};
 }
@@ -136,8 +192,16 @@ int count_usable_machines(const RunState& state, const TimeInterval& interval) {
       interval, [&](const Fault& fault) { return prevents_placement(fault, state.scenario); });
 }
 
-// Only a creation needs etcd and a machine for each replica. A join does not, but a
-// creation that was delayed until the end of the run leaves no time for the joins.
+bool was_store_unreachable(const RunState& state, const TimeInterval& interval) {
+  return state.faults.had_store_fault(interval) ||
+         state.faults.count_healthy_machines(interval, [&](const Fault& fault) {
+           return fault.action == FaultAction::kIsolateFromStore ||
+                  prevents_placement(fault, state.scenario);
+         }) == 0;
+}
+
+// A creation needs a machine for each replica, and the store if its id is chosen. A join needs
+// neither, but a creation that was delayed until the end of the run leaves no time for the joins.
 bool was_creation_impossible(const RunState& state, const TrackedMatch& match,
                              const TimeInterval& interval) {
   const TimeInterval extended = extend_start(interval, kRecoveryTime);
@@ -145,7 +209,7 @@ bool was_creation_impossible(const RunState& state, const TrackedMatch& match,
       match.player_count == 0 ||
       (match.start_time > state.measured_interval.end && extended.contains(match.start_time));
   return !state.options.is_cluster_external && is_being_created &&
-         (!state.faults.had_store_majority(extended) ||
+         ((!state.scenario.match.generated_ids && was_store_unreachable(state, extended)) ||
           count_usable_machines(state, extended) <= state.scenario.cluster.standby_count);
 }
 
@@ -182,18 +246,6 @@ bool had_primary_fault(const RunState& state, const TrackedMatch& match,
   return holds_in_any_configuration(match, interval, is_hit);
 }
 
-// Without its record a match can replace neither a failed primary nor its only standby.
-bool had_fault_without_record(const RunState& state, const TrackedMatch& match,
-                              const TimeInterval& interval) {
-  return std::ranges::any_of(match.record_deletion_times, [&](TimePoint time) {
-    const TimeInterval missing{time, time + kRecordRestorationTime};
-    const TimeInterval extended = extend_start(missing, kPrimaryFaultTimeout);
-    return missing.overlaps(interval) &&
-           (had_primary_fault(state, match, extended, disables_replicas) ||
-            had_fault_of_only_standby(state, match, extended));
-  });
-}
-
 // A standby that has diverged cannot lead until the primary has sent it the full state.
 bool was_primary_lost_during_divergence(const RunState& state, const TrackedMatch& match,
                                         const TimeInterval& interval) {
@@ -202,15 +254,6 @@ bool was_primary_lost_during_divergence(const RunState& state, const TrackedMatc
     const TimeInterval recovery{time - kObservationDelay, time + kObservationDelay};
     return incident.kind == Incident::Kind::kStandbyDiverged && incident.match == &match &&
            had_primary_fault(state, match, recovery.intersect(interval), is_replica_loss);
-  });
-}
-
-// True if the match was running when etcd was restored, at most kMaxAbortDelay before `interval`.
-bool was_record_rolled_back(const RunState& state, const TrackedMatch& match,
-                            const TimeInterval& interval) {
-  return std::ranges::any_of(state.store_restore_times, [&](TimePoint time) {
-    return match.request_time <= time && time < match.end_time &&
-           extend_start(interval, kMaxAbortDelay).contains(time);
   });
 }
 
@@ -228,14 +271,9 @@ Explanation explain_abort(const RunState& state, const TrackedMatch& match, Time
     return {};
   }
   const TimeInterval interval{match.end_time - kMaxAbortDelay, time};
-  if (state.options.allows_aborts || has_lost_two_replicas(state, match, interval)) {
+  if (state.options.allows_aborts || has_lost_two_replicas(state, match, interval) ||
+      was_majority_killed(state, match, interval)) {
     return {.is_beyond_failure_model = true};
-  }
-  if (was_record_rolled_back(state, match, {match.end_time, time})) {
-    return {.known_issue = kRolledBackRecordIssue};
-  }
-  if (had_fault_without_record(state, match, interval)) {
-    return {.known_issue = kDeletedRecordIssue};
   }
   return {.known_issue = was_primary_lost_during_divergence(state, match, interval)
                              ? "PlayResumesIfThePrimaryFailsRightAfterADivergence"
@@ -282,8 +320,8 @@ bool was_waiting_for_game_load(const RunState& state, const TrackedMatch& match,
                                                 has_no_loaded_replica);
 }
 
-// True if no design could have kept the match playing during `interval`. Without the store's
-// majority, that takes only one disabled replica: the primary, or the only standby.
+// True if no design could have kept the match playing during `interval`. Without a quorum,
+// that takes only one disabled replica: the primary, or the only standby.
 bool was_match_disabled(const RunState& state, const TrackedMatch& match,
                         const TimeInterval& interval) {
   const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
@@ -293,20 +331,11 @@ bool was_match_disabled(const RunState& state, const TrackedMatch& match,
                                 has_two_hits(state, match, extended, disables_replicas);
   return explain_abort(state, match, interval.end).is_beyond_failure_model ||
          (needs_new_member &&
-          (has_two_hits(state, match, extended, prevents_failover) ||
+          (has_two_hits(state, match, extended, disables_replicas) ||
            count_usable_machines(state, extended) < std::min(machine_count, 2))) ||
-         (!state.faults.had_store_majority(extended) &&
+         (had_no_quorum(state, match, extended) &&
           (had_primary_fault(state, match, extended) ||
            had_fault_of_only_standby(state, match, extended)));
-}
-
-// A primary does not tick while its handover is undecided, which lasts through an election.
-bool had_election_during_handover(const RunState& state, const TrackedMatch& match,
-                                  const TimeInterval& interval) {
-  const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
-  return state.faults.had_store_fault(extended) &&
-         std::ranges::any_of(match.primary_fault_times,
-                             [&](TimePoint time) { return extended.contains(time); });
 }
 
 // A client knows only the members that it last heard of. If all their machines stay down, it needs
@@ -404,11 +433,11 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
   const TrackedMatch& match = *incident.match;
   const TimeInterval& interval = incident.interval;
   const bool has_ended = may_have_ended(match, interval.end);
-  // After its last tick a match sends no snapshot, and its clients wait until etcd has the end.
+  // After its last tick a match sends no snapshot, and its clients wait until the end is decided.
   const bool has_ended_on_request =
       (has_ended && !match.has_ended_early) ||
-      (match.end_request_time < interval.end && match.state == TrackedMatch::State::kEnded &&
-       !state.faults.had_store_majority(extend_start(interval, kRecoveryTime)));
+      (match.end_request_time < interval.end &&
+       had_no_quorum(state, match, extend_start(interval, kPrimaryFaultTimeout)));
   switch (incident.kind) {
     case Incident::Kind::kOverloadRefusal:
       return (state.options.is_cluster_external
@@ -438,42 +467,13 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
     case Incident::Kind::kStandbyDiverged:
       return state.scenario.simulation.game_variant == GameVariant::kMisdeclared;
     case Incident::Kind::kNotDrained:
-      return was_match_disabled(state, match, interval);
+      return was_match_disabled(state, match, interval) ||
+             (match.end_request_time != kNever && had_no_quorum(state, match, interval));
+    case Incident::Kind::kUnresolved:
+      return state.options.allows_aborts ||
+             had_no_quorum(state, match, extend_start(interval, kRecoveryTime));
   }
   return false;
-}
-
-// Standbys that have begun a takeover wait for etcd, even if the primary returns before etcd does.
-bool was_takeover_waiting_for_store(const RunState& state, const TrackedMatch& match,
-                                    const TimeInterval& interval) {
-  // True if one outage of etcd lasts from `time` until just before the incident.
-  const auto has_store_stayed_down = [&](TimePoint time) {
-    constexpr Duration kSampleInterval = 50ms;
-    while (!state.faults.had_store_majority(TimeInterval::of_instant(time))) {
-      if (time >= interval.start - kPrimaryFaultTimeout) {
-        return true;
-      }
-      time += kSampleInterval;
-    }
-    return false;
-  };
-  return !state.faults.had_store_majority(extend_start(interval, kPrimaryFaultTimeout)) &&
-         std::ranges::any_of(match.outage_times, [&](TimePoint time) {
-           return time < interval.start && has_store_stayed_down(time + kPrimaryFaultTimeout);
-         });
-}
-
-// Returns the known issue that explains a low rate, or an empty string.
-std::string_view find_known_slowdown(const RunState& state, const Incident& incident) {
-  const TrackedMatch& match = *incident.match;
-  const TimeInterval& interval = incident.interval;
-  if (had_fault_of_only_standby(state, match, interval, is_severe_slowdown)) {
-    return "SlowOnlyStandbyIsReplaced";
-  }
-  if (had_election_during_handover(state, match, interval)) {
-    return "HandoverThroughASlowStoreKeepsTheMinimumRate";
-  }
-  return {};
 }
 
 // Returns the known issue that explains an unexpected incident, or an empty string.
@@ -487,12 +487,6 @@ std::string_view find_known_issue(const RunState& state, const Incident& inciden
   if (const Explanation abort = explain_abort(state, match, interval.end); !abort.is_empty()) {
     return abort.known_issue;
   }
-  if (was_record_rolled_back(state, match, interval)) {
-    return kRolledBackRecordIssue;
-  }
-  if (had_fault_without_record(state, match, extend_start(interval, kPrimaryFaultTimeout))) {
-    return kDeletedRecordIssue;
-  }
   if (incident.kind == kDisconnect) {
     return were_known_members_down(state, match, interval.start)
                ? "ClientFindsItsMatchAfterEveryMachineThatItKnowsHasFailed"
@@ -503,11 +497,10 @@ std::string_view find_known_issue(const RunState& state, const Incident& inciden
       was_waiting_for_game_load(state, match, interval)) {
     return "PlayResumesIfThePrimaryFailsWhileItsNewStandbyLoads";
   }
-  if ((incident.kind == kResumeMissed || incident.kind == kRateMissed) &&
-      was_takeover_waiting_for_store(state, match, interval)) {
-    return "PlayResumesIfThePrimaryReturnsDuringAStoreOutage";
-  }
-  return incident.kind == kRateMissed ? find_known_slowdown(state, incident) : "";
+  return incident.kind == kRateMissed &&
+                 had_fault_of_only_standby(state, match, interval, is_severe_slowdown)
+             ? "SlowOnlyStandbyIsReplaced"
+             : "";
 }
 
 std::string_view describe_check(Incident::Kind kind) {
@@ -517,7 +510,8 @@ std::string_view describe_check(Incident::Kind kind) {
        "clients with a working link did not resume in time",
        "seconds with fewer than 20 snapshots on a link that carries them",
        "requests or joins had no outcome", "clients or matches did not drain",
-       "standbys diverged, so the game is not deterministic or its save and load omit state"});
+       "standbys diverged, so the game is not deterministic or its save and load omit state",
+       "answers had the phase unresolved, though no faults took a majority of the voters"});
   return kDescriptions.at(static_cast<std::size_t>(kind));
 }
 

@@ -50,8 +50,9 @@ inline constexpr auto kFaultActionNames = std::to_array<std::string_view>({"kill
                                                                            "acknowledge_result"});
 inline constexpr auto kGameVariantNames = std::to_array<std::string_view>(
     {"unchanged", "self_checking", "nondeterministic", "misdeclared"});
-inline constexpr auto kFaultTargetNames = std::to_array<std::string_view>(
-    {"primary", "standby", "random_node", "random_zone", "all_nodes", "store_leader", "store_all"});
+inline constexpr auto kFaultTargetNames =
+    std::to_array<std::string_view>({"primary", "standby", "witness", "random_node", "random_zone",
+                                     "all_nodes", "store_leader", "store_all"});
 inline constexpr auto kFaultTriggerNames =
     std::to_array<std::string_view>({"", "takeover", "reconfiguration", "handover"});
 // The parameters of the game that the file keeps in [match] and not in [world].
@@ -70,6 +71,7 @@ void visit_keys(auto& visitor, Scenario& scenario) {
 
 void visit_keys(auto& visitor, ClusterSection& cluster) {
   visitor.visit_number("node_count", cluster.node_count, 1, 10'000);
+  visitor.visit_number("witness_node_count", cluster.witness_node_count, 0, 100);
   visitor.visit_number("threads_per_node", cluster.threads_per_node, 1, 64);
   visitor.visit_number("nodes_per_machine", cluster.nodes_per_machine, 1, 1000);
   visitor.visit_number("zone_count", cluster.zone_count, 1, 1000);
@@ -92,6 +94,7 @@ void visit_keys(auto& visitor, SimulationSection& simulation) {
   visitor.visit_number("failure_timeout_ms", simulation.failure_timeout_ms, 20, 10'000);
   visitor.visit_number("extra_snapshot_cost_us", simulation.extra_snapshot_cost_us, 0, 100'000);
   visitor.visit_number("resident_event_kib", simulation.resident_event_kib, 0, 1 << 20);
+  visitor.visit_number("outbox_retention_s", simulation.outbox_retention_s, 0, kMaxScenarioSeconds);
 }
 
 void visit_keys(auto& visitor, MatchSection& match) {
@@ -102,6 +105,7 @@ void visit_keys(auto& visitor, MatchSection& match) {
   visitor.visit_number("extra_tick_cost_us", match.extra_tick_cost_us, 0, 1'000'000);
   visitor.visit_number("extra_load_cost_ms", match.extra_load_cost_ms, 0, 50'000);
   visitor.visit_number("max_downlink_kbit_s", match.max_downlink_kbit_s, 0, kMaxDownlinkCapKbitS);
+  visitor.visit_flag("generated_ids", match.generated_ids);
 }
 
 void visit_keys(auto& visitor, PlayersSection& players) {

@@ -339,7 +339,7 @@ class ScenarioReader {
     }
     if (has_targets(fault.action) && !get_store_member_state(fault.action) &&
         std::ranges::any_of(fault.targets, is_store_target)) {
-      table.reject_value("target", fmt::format("targets other than etcd for the action \"{}\"",
+      table.reject_value("target", fmt::format("targets other than the store for the action \"{}\"",
                                                to_string(fault.action)));
     }
   }

@@ -113,26 +113,11 @@ bool ClusterFaults::is_serving(int node_index) const {
   });
 }
 
-bool ClusterFaults::had_store_majority(const TimeInterval& interval) const {
-  // The number of members that are down is greatest at the start of some fault.
-  for (const StoreMember& member : store_members_) {
-    for (const AppliedFault& applied : member.faults) {
-      const TimeInterval overlap = applied.interval.intersect(interval);
-      const auto down_count = std::ranges::count_if(store_members_, [&](const StoreMember& other) {
-        return has_fault_during(other.faults, TimeInterval::of_instant(overlap.start));
-      });
-      if (!overlap.is_empty() && 2 * down_count > cluster_.store_member_count) {
-        return false;
-      }
-    }
-  }
-  return !interval.overlaps_any(store_alarms_);
-}
-
 bool ClusterFaults::had_store_fault(const TimeInterval& interval) const {
-  return std::ranges::any_of(store_members_, [&](const StoreMember& member) {
-    return has_fault_during(member.faults, interval);
-  });
+  return interval.overlaps_any(full_store_intervals_) ||
+         std::ranges::any_of(store_members_, [&](const StoreMember& member) {
+           return has_fault_during(member.faults, interval);
+         });
 }
 
 int ClusterFaults::count_healthy_machines(

@@ -37,8 +37,9 @@ class ClusterFaults {
   bool start_node_fault(int node_index, const Fault& fault, TimePoint end_time);
   // Requires an action that applies to the store.
   void start_store_fault(int member_index, const Fault& fault, TimePoint end_time);
-  // etcd refuses writes during `interval`, which counts as the loss of its majority.
-  void record_store_alarm(const TimeInterval& interval) { store_alarms_.push_back(interval); }
+  void record_full_store(const TimeInterval& interval) {
+    full_store_intervals_.push_back(interval);
+  }
   // Counts as a kill. Returns false if a fault explains the exit.
   bool handle_node_exit(int node_index, TimePoint restart_time);
   void handle_node_restart(int node_index);
@@ -46,7 +47,6 @@ class ClusterFaults {
   [[nodiscard]] std::span<const AppliedFault> get_faults(int node_index) const;
   // True unless the node is draining or a fault takes its replicas.
   [[nodiscard]] bool is_serving(int node_index) const;
-  [[nodiscard]] bool had_store_majority(const TimeInterval& interval) const;
   [[nodiscard]] bool had_store_fault(const TimeInterval& interval) const;
   // Returns the number of machines that had neither a drain nor a fault with `is_relevant` during
   // `interval`.
@@ -57,7 +57,7 @@ class ClusterFaults {
   struct Node {
     std::vector<AppliedFault> faults;
     // Each lasts until the restart, which may be later than scheduled: a node does not exit while
-    // it holds replicas or results that no other machine can take.
+    // it holds replicas that no other machine can take, or results that the store lacks.
     std::vector<TimeInterval> drains;
     NodeConditions conditions;
     std::optional<FaultAction> stop_action;  // Set from the stop until the restart.
@@ -76,7 +76,7 @@ class ClusterFaults {
   Scheduler& timers_;
   std::vector<Node> nodes_;
   std::vector<StoreMember> store_members_;
-  std::vector<TimeInterval> store_alarms_;
+  std::vector<TimeInterval> full_store_intervals_;
 };
 
 }  // namespace tickwire

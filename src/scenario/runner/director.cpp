@@ -53,6 +53,7 @@ class Director::Implementation {
     schedule_.handle_node_event(node_index, event);
   }
 
+  void handle_decided_record(const MatchSummary& record) { matches_.handle_decided_record(record); }
   void handle_node_exit(int node_index) { schedule_.handle_node_exit(node_index); }
   void handle_node_restart(int node_index) {
     lowest_rate_worker_counts_.erase(node_index);
@@ -218,6 +219,11 @@ void Director::handle_node_exit(int node_index, TimePoint now) {
 void Director::handle_node_restart(int node_index, TimePoint now) {
   implementation_->advance_to(now);
   implementation_->handle_node_restart(node_index);
+}
+
+void Director::handle_decided_record(const MatchSummary& record, TimePoint now) {
+  implementation_->advance_to(now);
+  implementation_->handle_decided_record(record);
 }
 
 void Director::handle_player_notice(const PlayerNotice& notice, TimePoint now) {

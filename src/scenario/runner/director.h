@@ -53,6 +53,8 @@ class Director {
   void handle_node_exit(int node_index, TimePoint now);
   // Reports that the process which `restart_node` asked for has started.
   void handle_node_restart(int node_index, TimePoint now);
+  // Optional. Without it, the director learns of witnesses only from its status requests.
+  void handle_decided_record(const MatchSummary& record, TimePoint now);
   void handle_player_notice(const PlayerNotice& notice, TimePoint now);
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;

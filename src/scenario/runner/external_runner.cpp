@@ -115,6 +115,7 @@ std::vector<std::optional<std::uint64_t>> read_divergence_counts(const ExternalN
 
 Scenario adapt_scenario(Scenario scenario, const ExternalNodes& nodes,
                         const ExternalRunOptions& options) {
+  scenario.cluster.witness_node_count = 0;
   scenario.cluster.node_count = static_cast<int>(nodes.names.size());
   std::erase_if(scenario.faults, [&](const Fault& fault) {
     const bool needs_cluster = has_targets(fault.action) || needs_simulator(fault.action);

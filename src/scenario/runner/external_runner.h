@@ -14,7 +14,7 @@ struct ExternalRunOptions {
   RunObserver observer;
 };
 
-// Skips the faults of nodes and of etcd, and says so through the observer. Fails if no node
+// Skips the faults of nodes and of the store, and says so through the observer. Fails if no node
 // answers.
 Result<RunRecord> run_scenario_on_external_cluster(const Scenario& scenario,
                                                    const Application& application,

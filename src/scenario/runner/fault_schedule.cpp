@@ -145,7 +145,7 @@ std::string FaultSchedule::start_cluster_fault(const Fault& fault,
   std::vector<std::string> store_names;
   for (const int member : targets.store_members) {
     state_.faults.start_store_fault(member, fault, end_time);
-    store_names.push_back(fmt::format("etcd member {}", member));
+    store_names.push_back(fmt::format("store member {}", member));
   }
   std::vector<std::string> names;
   std::set<int> hit_nodes;
@@ -238,20 +238,12 @@ std::string FaultSchedule::start_simulated_fault(const Fault& fault) {
   const TimePoint end_time = get_end_time(fault);
   state_.host.start_simulated_fault(fault.action, first_match->id, end_time);
   switch (fault.action) {
-    case FaultAction::kDeleteAllKeys:
-      for (TrackedMatch& match : state_.matches) {
-        match.record_deletion_times.push_back(now);
-      }
-      return "etcd";
-    case FaultAction::kRestoreStore:
-      state_.store_restore_times.push_back(end_time);
-      return "etcd";
     case FaultAction::kStoreFull:
-      state_.faults.record_store_alarm({now, end_time});
-      return "etcd";
-    case FaultAction::kDeleteRecord:
-      first_match->record_deletion_times.push_back(now);
-      break;
+      state_.faults.record_full_store({now, end_time});
+      [[fallthrough]];
+    case FaultAction::kDeleteAllKeys:
+    case FaultAction::kRestoreStore:
+      return "store";
     case FaultAction::kEndMatch:
       matches_.request_end(*first_match);
       break;
@@ -275,7 +267,7 @@ void FaultSchedule::start_join_storm(const Fault& fault) {
 void FaultSchedule::add_target(FaultTarget target, std::optional<int> trigger_node,
                                Targets& targets) {
   const ClusterSection& cluster = state_.scenario.cluster;
-  std::vector<int> all_nodes(cluster.node_count);
+  std::vector<int> all_nodes(cluster.get_total_node_count());
   std::iota(all_nodes.begin(), all_nodes.end(), 0);
   switch (target) {
     case FaultTarget::kPrimary:
@@ -291,11 +283,15 @@ void FaultSchedule::add_target(FaultTarget target, std::optional<int> trigger_no
       add_machine(is_candidate ? trigger_node : draw_node(standbys, targets), targets);
       break;
     }
+    case FaultTarget::kWitness:
+      add_machine(draw_node(list_witness_nodes(), targets), targets);
+      break;
     case FaultTarget::kRandomNode:
       add_machine(draw_node(all_nodes, targets), targets);
       break;
     case FaultTarget::kRandomZone: {
-      const int zone = cluster.get_zone_index(state_.random.draw_int(0, cluster.node_count - 1));
+      const int zone =
+          cluster.get_zone_index(state_.random.draw_int(0, cluster.get_total_node_count() - 1));
       std::erase_if(all_nodes, [&](int node) { return cluster.get_zone_index(node) != zone; });
       [[fallthrough]];
     }
@@ -315,7 +311,7 @@ void FaultSchedule::add_target(FaultTarget target, std::optional<int> trigger_no
 
 void FaultSchedule::add_machine(std::optional<int> node_index, Targets& targets) const {
   const ClusterSection& cluster = state_.scenario.cluster;
-  for (int node = 0; node_index && node < cluster.node_count; ++node) {
+  for (int node = 0; node_index && node < cluster.get_total_node_count(); ++node) {
     if (cluster.get_machine_index(node) == cluster.get_machine_index(*node_index)) {
       targets.nodes.insert(node);
     }
@@ -341,6 +337,18 @@ std::vector<int> FaultSchedule::list_standby_nodes() const {
       if (replica.node_index != match->primary_node) {
         nodes.push_back(replica.node_index);
       }
+    }
+  }
+  return nodes;
+}
+
+std::vector<int> FaultSchedule::list_witness_nodes() const {
+  std::vector<int> nodes;
+  const TrackedMatch* const match = state_.find_first_match();
+  if (match != nullptr && !state_.get_voter_history(*match).empty()) {
+    const ObservedVoters& observed = state_.get_voter_history(*match).back();
+    for (const PlacedReplica& witness : std::span(observed.voters).last(observed.witness_count)) {
+      nodes.push_back(witness.node_index);
     }
   }
   return nodes;

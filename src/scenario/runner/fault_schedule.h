@@ -39,6 +39,7 @@ class FaultSchedule {
   void add_machine(std::optional<int> node_index, Targets& targets) const;
   std::optional<int> draw_node(std::vector<int> candidates, const Targets& targets);
   [[nodiscard]] std::vector<int> list_standby_nodes() const;
+  [[nodiscard]] std::vector<int> list_witness_nodes() const;
   void handle_promotion(TrackedMatch& match, int node_index);
   void expect_resume(const TrackedMatch& match);
   void set_resume_deadlines(ClientIndex client);

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "match/match_id.h"
+
 namespace tickwire {
 namespace {
 
@@ -55,7 +57,7 @@ void record_proposal(TrackedMatch& match, const NodeEvent& event) {
 
 MatchTracker::MatchTracker(RunState& state, StartHandler handle_start)
     : state_(state), handle_start_(std::move(handle_start)) {
-  for (int index = 0; index < state.scenario.cluster.node_count; ++index) {
+  for (int index = 0; index < state.scenario.cluster.get_total_node_count(); ++index) {
     node_indices_[state.host.get_node_name(index)] = index;
   }
 }
@@ -78,7 +80,7 @@ void MatchTracker::create_match(std::size_t number, int generation) {
   if (generation == 0 && number < static_cast<std::size_t>(scenario.match.count)) {
     ++state_.record.requested_match_count;
   }
-  MatchSpec spec{.match_id = match.id,
+  MatchSpec spec{.match_id = scenario.match.generated_ids ? "" : match.id,
                  .seed = state_.random.draw_bits() | 1,
                  .player_capacity = static_cast<std::size_t>(scenario.match.player_count),
                  .tick_rate = scenario.match.tick_rate,
@@ -90,6 +92,7 @@ void MatchTracker::create_match(std::size_t number, int generation) {
                       [this, &match](const ControlResponse& response, TimePoint send_time) {
                         handle_creation(match, response);
                         if (const auto* status = std::get_if<MatchStatus>(&response.body)) {
+                          adopt_generated_id(match, status->summary.match_id);
                           handle_status(match, *status, send_time);
                         }
                       });
@@ -146,6 +149,9 @@ void MatchTracker::mark_aborted(TrackedMatch& match, const std::string& reason) 
 void MatchTracker::handle_node_event(int node_index, const NodeEvent& event) {
   const auto entry = matches_by_id_.find(event.match_id);
   if (entry == matches_by_id_.end()) {
+    if (is_generated_match_id(event.match_id)) {
+      early_events_[event.match_id].emplace_back(node_index, event);
+    }
     return;
   }
   TrackedMatch& match = *entry->second;
@@ -201,6 +207,11 @@ void MatchTracker::handle_node_event(int node_index, const NodeEvent& event) {
   refresh_match(match);
 }
 
+void MatchTracker::handle_decided_record(const MatchSummary& record) {
+  has_decided_records_ = true;
+  update_voters(record);
+}
+
 void MatchTracker::finish() {
   for (const TrackedMatch& match : state_.matches) {
     if (match.replica_loss_time && match.state != State::kAborted &&
@@ -225,6 +236,15 @@ void MatchTracker::handle_creation(TrackedMatch& match, const ControlResponse& r
 
 void MatchTracker::handle_status(TrackedMatch& match, const MatchStatus& status,
                                  TimePoint send_time) {
+  if (match.state == State::kRequested) {
+    match.incarnation = status.summary.incarnation;
+  }
+  if (!has_decided_records_ && status.summary.term >= match.term) {
+    update_voters(status.summary);
+  }
+  if (status.summary.phase == MatchPhase::kUnresolved) {
+    state_.add_incident(Incident::Kind::kUnresolved, match, "was unresolved");
+  }
   // Without the nodes' events, each new term counts as one change of the primary.
   if (state_.options.is_cluster_external && status.summary.term > std::max<Term>(match.term, 1)) {
     state_.record.primary_change_count += status.summary.term - std::max<Term>(match.term, 1);
@@ -245,13 +265,45 @@ void MatchTracker::handle_status(TrackedMatch& match, const MatchStatus& status,
   }
 }
 
+void MatchTracker::adopt_generated_id(TrackedMatch& match, const std::string& id) {
+  if (!state_.scenario.match.generated_ids) {
+    return;
+  }
+  match.id = id;
+  matches_by_id_[id] = &match;
+  for (const auto& [node_index, event] : std::exchange(early_events_[id], {})) {
+    handle_node_event(node_index, event);
+  }
+}
+
+void MatchTracker::update_voters(const MatchSummary& summary) {
+  std::vector<ObservedVoters>& history =
+      state_.voter_histories[{summary.match_id, summary.incarnation}];
+  const auto previous = history.empty() ? std::span<PlacedReplica>() : history.back().voters;
+  ObservedVoters observed{.time = state_.get_now()};
+  const auto add_voter = [&](const ReplicaEndpoint& voter) {
+    if (const auto known = std::ranges::find(previous, voter.id, &PlacedReplica::id);
+        known != previous.end()) {
+      observed.voters.push_back(*known);
+    } else if (const std::optional<int> node_index = find_node(voter)) {
+      observed.voters.push_back({voter.id, *node_index, observed.time});
+    }
+  };
+  add_voter(summary.primary);
+  std::ranges::for_each(summary.standbys, add_voter);
+  const std::size_t replica_count = observed.voters.size();
+  std::ranges::for_each(summary.witnesses, add_voter);
+  observed.witness_count = observed.voters.size() - replica_count;
+  history.push_back(std::move(observed));
+}
+
 void MatchTracker::update_configuration(TrackedMatch& match, const MatchSummary& summary) {
   if (summary.term < match.term) {
     return;
   }
   handle_primary_change(match, summary.term, find_node(summary.primary));
 
-  // An aborted match had these members at its abort, however late the store names them.
+  // An aborted match had these members at its abort, however late a status names them.
   ObservedConfiguration configuration{.time = std::min(state_.get_now(), match.end_time),
                                       .primary_worker_id = summary.primary.worker.id};
   // A proposal can commit after its proposer has died, and is then observed late.
@@ -312,7 +364,7 @@ void MatchTracker::update_start_time(TrackedMatch& match, const MatchStatus& sta
   handle_start_(match);
 }
 
-// A status request reads the store before it reaches the primary, so its bounds are wide and
+// A status request passes a control plane before it reaches the primary, so its bounds are wide and
 // lopsided. An offset that was measured directly, before the load, is better while it is recent.
 std::optional<TimeInterval> MatchTracker::convert_start_time(const MatchStatus& status) const {
   const auto entry = state_.options.clock_offsets.find(status.summary.primary.worker.node);

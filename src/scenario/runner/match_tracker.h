@@ -21,12 +21,15 @@ class MatchTracker {
   void mark_ended(TrackedMatch& match);
   void mark_aborted(TrackedMatch& match, const std::string& reason);
   void handle_node_event(int node_index, const NodeEvent& event);
+  void handle_decided_record(const MatchSummary& record);
   // Records the rebuilds that never completed, with the time that they have taken so far.
   void finish();
 
  private:
   void handle_creation(TrackedMatch& match, const ControlResponse& response);
   void handle_status(TrackedMatch& match, const MatchStatus& status, TimePoint send_time);
+  void adopt_generated_id(TrackedMatch& match, const std::string& id);
+  void update_voters(const MatchSummary& summary);
   void update_configuration(TrackedMatch& match, const MatchSummary& summary);
   void update_start_time(TrackedMatch& match, const MatchStatus& status, TimePoint send_time);
   [[nodiscard]] std::optional<TimeInterval> convert_start_time(const MatchStatus& status) const;
@@ -38,6 +41,9 @@ class MatchTracker {
   StartHandler handle_start_;
   std::map<std::string, int> node_indices_;
   std::map<std::string, TrackedMatch*> matches_by_id_;
+  // By generated id, until a creation has returned it: the events, with their nodes' indexes.
+  std::map<std::string, std::vector<std::pair<int, NodeEvent>>> early_events_;
+  bool has_decided_records_ = false;
   std::map<std::string, int> clock_sample_counts_;
 };
 

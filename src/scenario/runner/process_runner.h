@@ -1,4 +1,4 @@
-// Plays a scenario on real processes: etcd, nodes and bots on this machine.
+// Plays a scenario on real processes: PostgreSQL, nodes and bots on this machine.
 #pragma once
 
 #include <filesystem>

@@ -22,10 +22,9 @@ void merge_value(ReasonCounts& total, const ReasonCounts& part) {
 
 template <class Record>
 void merge_fields(Record& total, const Record& part) {
-  constexpr std::size_t kFieldCount = std::tuple_size_v<decltype(total.tie_fields())>;
-  [&]<std::size_t... Index>(std::index_sequence<Index...>) {
-    (merge_value(std::get<Index>(total.tie_fields()), std::get<Index>(part.tie_fields())), ...);
-  }(std::make_index_sequence<kFieldCount>());
+  total.visit_fields([&](auto&... totals) {
+    part.visit_fields([&](const auto&... parts) { (merge_value(totals, parts), ...); });
+  });
 }
 
 }  // namespace

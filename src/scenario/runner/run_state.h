@@ -31,10 +31,17 @@ struct PendingConfiguration {
   std::vector<PlacedReplica> replicas;
 };
 
+struct ObservedVoters {
+  TimePoint time;
+  std::vector<PlacedReplica> voters;  // The witnesses are last.
+  std::size_t witness_count = 0;
+};
+
 struct TrackedMatch {
   enum class State : std::uint8_t { kRequested, kRunning, kRefused, kEnded, kAborted };
 
-  std::string id;
+  std::string id;  // A generated one replaces it after the creation.
+  Incarnation incarnation = 0;
   std::size_t number = 0;  // Over all shards of the run.
   int generation = 0;      // How many matches of this number have ended before.
   State state = State::kRequested;
@@ -50,7 +57,6 @@ struct TrackedMatch {
   bool is_status_requested = false;
   bool is_status_stale = false;  // The configuration changed while a request was pending.
   TimePoint end_request_time = kNever;
-  std::vector<TimePoint> record_deletion_times;
   bool has_ended_early = false;  // By the rules of the game.
   std::vector<TimePoint> primary_fault_times{};
   std::vector<TimePoint> outage_times{};  // Of the faults that disabled a working primary.
@@ -98,6 +104,7 @@ struct Incident {
     kUnanswered,  // A request or a join had no outcome by the end of the drain.
     kNotDrained,
     kStandbyDiverged,
+    kUnresolved,
   };
 
   Kind kind = Kind::kOverloadRefusal;
@@ -138,6 +145,11 @@ struct RunState {
     return match == matches.end() ? nullptr : &*match;
   }
 
+  [[nodiscard]] std::span<const ObservedVoters> get_voter_history(const TrackedMatch& match) const {
+    const auto entry = voter_histories.find({match.id, match.incarnation});
+    return entry == voter_histories.end() ? std::span<const ObservedVoters>() : entry->second;
+  }
+
   void add_incident(Incident::Kind kind, const TrackedMatch& match, std::string description) {
     incidents.push_back(
         {kind, &match, TimeInterval::of_instant(get_now()), std::move(description)});
@@ -158,7 +170,7 @@ struct RunState {
   std::deque<TrackedClient> clients;  // By ClientIndex.
   std::vector<Incident> incidents;
   std::vector<NodeRefusal> node_refusals;
-  std::vector<TimePoint> store_restore_times;
+  std::map<std::pair<std::string, Incarnation>, std::vector<ObservedVoters>> voter_histories;
   DirectorRecord record;
 };
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "journal/match_export.h"
+#include "match/match_id.h"
 #include "scenario/check/known_issue.h"
 
 namespace tickwire {
@@ -24,33 +25,32 @@ class ReadCheck {
 
   [[nodiscard]] std::optional<WrongAnswer> check_read(const ResultRead& read) const {
     if (read.status.get_code() == StatusCode::kNotFound &&
-        read.interval.end <= backend_.acknowledgement.start) {
-      return WrongAnswer{"is not_found before its acknowledgement", explain_absence()};
+        read.interval.end <= backend_.acknowledgement.start && !may_have_lost_id(read)) {
+      return WrongAnswer{"is not_found before its acknowledgement"};
     }
     if (!read.result) {
       return std::nullopt;
     }
-    if (read.interval.start > backend_.acknowledgement.end) {
-      const bool has_lost_acknowledgement =
-          has_lost_record(read) && losses_.last_store_loss_time >= backend_.acknowledgement.start;
-      return WrongAnswer{
-          "is offered again after its acknowledgement",
-          has_lost_acknowledgement ? "AcknowledgementOutlivesTheLossOfItsRecord" : ""};
+    if (read.interval.start > backend_.acknowledgement.end &&
+        read.result->result_revision <= backend_.acknowledged_revision &&
+        read.result->phase == backend_.acknowledged_phase &&
+        !has_store_lost_data({backend_.acknowledgement.start, read.interval.end})) {
+      return WrongAnswer{"is offered again after its acknowledgement"};
     }
     const std::optional<WrongAnswer> wrong_event = check_events(read);
     return wrong_event ? wrong_event : check_end(read);
   }
 
  private:
-  [[nodiscard]] bool has_lost_record(const ResultRead& read) const {
-    return std::min(losses_.restore_time, losses_.key_deletion_time) < read.interval.end;
+  [[nodiscard]] bool has_store_lost_data(const TimeInterval& interval) const {
+    return std::ranges::any_of(losses_.store_loss_times,
+                               [&](TimePoint time) { return interval.contains(time); });
   }
 
-  [[nodiscard]] std::string_view explain_absence() const {
-    if (losses_.has_lost_claims && losses_.has_lost_two_disks) {
-      return "IdStaysTakenIfAllKeysAreLostWhileItsHoldersAreDown";
-    }
-    return explain_vanished_match(players_, losses_);
+  // A chosen id is only as durable as the store. `check_results` requires that its match returns.
+  [[nodiscard]] bool may_have_lost_id(const ResultRead& read) const {
+    return !is_generated_match_id(players_.match_id) &&
+           has_store_lost_data({{}, read.interval.end});
   }
 
   [[nodiscard]] bool claims_all_events(const MatchResult& result) const {
@@ -86,12 +86,9 @@ class ReadCheck {
     }
     const auto witness = std::ranges::find(players_.clients, ClientHistory::kAllTicks,
                                            &ClientHistory::expects_events_through_tick);
-    if (result.phase == MatchPhase::kAborted && claims_all_events(result) &&
-        witness != players_.clients.end()) {
-      return WrongAnswer{
-          fmt::format("is aborted ({}), but {} was told match_ended", result.end_reason,
-                      witness->player_id),
-          has_lost_record(read) && result.may_lack_events ? "EndOutlivesTheLossOfItsRecord" : ""};
+    if (result.phase == MatchPhase::kAborted && witness != players_.clients.end()) {
+      return WrongAnswer{fmt::format("is aborted ({}), but {} was told match_ended",
+                                     result.end_reason, witness->player_id)};
     }
     return std::nullopt;
   }
@@ -120,15 +117,6 @@ std::map<std::string, ArchiveSummary> find_saved_ends(std::span<const JournalSou
 }
 
 }  // namespace
-
-// If its nodes have failed before they wrote a tick, nothing tells a match from a failed creation.
-std::string_view explain_vanished_match(const MatchHistory& match, const DataLosses& losses) {
-  const bool has_no_saved_event = std::ranges::all_of(
-      match.clients, [](const ClientHistory& client) { return client.events.empty(); });
-  return losses.has_lost_claims && has_no_saved_event
-             ? "ConfirmedCreationOutlivesTheLossOfAllKeysAndOfPower"
-             : "";
-}
 
 std::vector<std::string> check_backend_reads(const BackendHistories& backend,
                                              const PlayerRecord& players,

@@ -1,7 +1,8 @@
 // Checks the consensus invariants of docs/replication.md on everything that leaves a simulated
-// node's threads: journal records, store requests, events and the API's responses.
+// node's threads: journal records, store requests and the API's responses.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -14,31 +15,43 @@ namespace tickwire {
 class InvariantMonitor {
  public:
   using RecordHistory = std::map<Revision, MatchConfig>;
+  using RecordObserver = std::function<void(const std::string& match_id, const MatchConfig&)>;
+
+  // `observer` is called from within a worker, with each new record of each incarnation.
+  void set_record_observer(RecordObserver observer) { record_observer_ = std::move(observer); }
 
   void handle_journal_record(int node_index, ByteSpan record);
   void handle_store_request(int node_index, const StoreRequest& request);
-  void handle_control_response(int node_index, const ControlResponse& response);
-  void add_violation(std::string message);
+  // `match_id` is that of the request.
+  void handle_control_response(int node_index, const std::string& match_id,
+                               const ControlResponse& response);
 
-  // Returns the records that any voter has adopted, of the id's most recently created incarnation.
+  // Both use the incarnation that the API has named last, or else the id's first. Only the second
+  // can return the record of an outcome recovery, which no quorum has decided.
   [[nodiscard]] const RecordHistory& get_records(const std::string& match_id) const;
+  [[nodiscard]] MatchRecord get_newest_record(const std::string& match_id) const;
   [[nodiscard]] const std::vector<std::string>& get_violations() const { return violations_; }
   [[nodiscard]] std::uint64_t get_checked_record_count() const { return checked_record_count_; }
 
  private:
   struct IncarnationHistory {
     RecordHistory records;
+    MatchRecord recovered_record;
     MatchPhase published_phase = MatchPhase::kRunning;
   };
 
+  [[nodiscard]] const IncarnationHistory& get_current_history(const std::string& match_id) const;
   IncarnationHistory& get_history(const std::string& match_id, Incarnation incarnation);
+  void check_report(int node_index, const MatchReport& report);
   void check_record(int node_index, const std::string& match_id, Revision revision,
                     const MatchConfig& config);
   void check_outcome(int node_index, const std::string& match_id, Incarnation incarnation,
                      MatchPhase phase);
+  void add_violation(std::string message);
 
   std::map<std::pair<std::string, Incarnation>, IncarnationHistory> histories_;
-  std::map<std::string, Incarnation> newest_incarnations_;
+  std::map<std::string, Incarnation> current_incarnations_;
+  RecordObserver record_observer_;
   std::vector<std::string> violations_;
   std::uint64_t checked_record_count_ = 0;
 };

@@ -57,6 +57,9 @@ class ScenarioGenerator {
     draw_partial_outage();
     draw_result_faults();
     draw_severe_fault();
+    draw_node_layout();
+    draw_witness_faults();
+    draw_store_use();
     return std::move(scenario_);
   }
 
@@ -280,7 +283,8 @@ class ScenarioGenerator {
                                       draw_number(-0.5, 0.3));
   }
 
-  // Some isolations cut only the peers or only etcd, or etcd refuses writes during a fault.
+  // Some isolations cut only the peers or only the store, or the store refuses writes during a
+  // fault.
   void draw_partial_outage() {
     if (random_.draw_bool(0.85) || scenario_.simulation.extra_snapshot_cost_us > 0) {
       return;
@@ -294,13 +298,13 @@ class ScenarioGenerator {
     }
     if (random_.draw_bool(0.2)) {
       const double duration_s = draw_number(0.1, 6);
-      const Fault& alarm = add_timed_fault(kStoreFull, draw_number(0, 1), duration_s);
-      scenario_.duration_s = std::max(scenario_.duration_s, alarm.duration_s);
+      const Fault& full_store = add_timed_fault(kStoreFull, draw_number(0, 1), duration_s);
+      scenario_.duration_s = std::max(scenario_.duration_s, full_store.duration_s);
     }
   }
 
   // The first match ends or aborts amid the other faults. While the backend reads and acknowledges
-  // its result, the holders fail or are partitioned, and etcd may lose data.
+  // its result, the holders fail or are partitioned, and the store may lose data.
   void draw_result_faults() {
     const SimulationSection& simulation = scenario_.simulation;
     if (random_.draw_bool(0.85) || simulation.extra_snapshot_cost_us > 0 ||
@@ -334,7 +338,7 @@ class ScenarioGenerator {
   }
 
   // Amid the other faults and in any cluster: a throttled link, a CPU that needs up to two ticks
-  // for one, or a long outage of etcd.
+  // for one, or a long outage of the store.
   void draw_severe_fault() {
     if (random_.draw_bool(0.97) || scenario_.simulation.extra_snapshot_cost_us > 0 ||
         scenario_.match.extra_tick_cost_us > 0) {
@@ -351,6 +355,60 @@ class ScenarioGenerator {
       fault.targets = {kStoreAll};
     }
     scenario_.duration_s = std::max(scenario_.duration_s, fault.duration_s);
+  }
+
+  // Overload is sized for the workers that were drawn first.
+  void draw_node_layout() {
+    ClusterSection& cluster = scenario_.cluster;
+    if (scenario_.simulation.extra_snapshot_cost_us == 0) {
+      cluster.threads_per_node =
+          choose<int>({{cluster.threads_per_node, 5}, {2, 2}, {3, 2}, {8, 1}});
+    }
+    cluster.witness_node_count = choose<int>({{0, 3}, {1, 1}, {2, 1}});
+    if (cluster.witness_node_count > 0 && random_.draw_bool(0.3)) {
+      cluster.zone_count = 2;
+    }
+  }
+
+  // Witnesses fail shortly before or after other faults, or during the decisions that those cause.
+  void draw_witness_faults() {
+    if (scenario_.simulation.extra_snapshot_cost_us > 0) {
+      return;
+    }
+    for (int count = choose<int>({{0, 5}, {1, 3}, {2, 1}, {3, 1}}); count > 0; --count) {
+      const Fault cause = scenario_.faults[random_.draw_bits() % scenario_.faults.size()];
+      Fault fault{.at_s = cause.at_s, .targets = {kWitness}};
+      fault.action = choose<FaultAction>({{kKill, 4},
+                                          {kKillWipe, 1},
+                                          {kPowerLoss, 2},
+                                          {kPause, 4},
+                                          {kIsolateFromCluster, 2},
+                                          {kIsolateOutbound, 2},
+                                          {kIsolateInbound, 2},
+                                          {kDrain, 2},
+                                          {kDiskFull, 1}});
+      fault.duration_s = draw_fault_duration_s(fault);
+      if (random_.draw_bool(0.4)) {
+        fault.on = choose_trigger(cause);
+      } else {
+        fault.at_s = round_number(std::max(0.0, cause.at_s + draw_number(-0.4, 0.3)));
+      }
+      scenario_.faults.push_back(fault);
+    }
+  }
+
+  // Only a retained outbox file outlives a loss of the store's data, so such runs keep the default.
+  void draw_store_use() {
+    // A repeated creation without an id adds a match, for which a loaded cluster has no capacity.
+    scenario_.match.generated_ids = random_.draw_bool(0.4) &&
+                                    scenario_.match.extra_tick_cost_us == 0 &&
+                                    scenario_.simulation.extra_snapshot_cost_us == 0;
+    const auto loses_store_data = [](const Fault& fault) {
+      return fault.action >= kDeleteRecord && fault.action <= kRestoreStore;
+    };
+    if (random_.draw_bool(0.7) && std::ranges::none_of(scenario_.faults, loses_store_data)) {
+      scenario_.simulation.outbox_retention_s = 0;
+    }
   }
 
   double draw_egress_kbit_s() {

@@ -2,23 +2,21 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "common/error.h"
-#include "replication/store/stored_config.h"
 #include "scenario/check/content_hash.h"
-#include "scenario/check/known_issue.h"
 
 namespace tickwire {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-// Longer than it takes to abort a match whose replicas are silent.
-constexpr Duration kTimeout = 30s;
+// Longer than it takes a replica without a quorum to stop.
+constexpr Duration kTimeout = 75s;
 
-void undo_faults(SimulatedCluster& cluster, const ClusterSection& section) {
-  cluster.get_store().set_alarm(false);
-  for (int index = 0; index < section.store_member_count; ++index) {
-    cluster.get_store().set_member_state(index, StoreMemberState::kRunning);
-  }
+void undo_faults(SimulatedCluster& cluster) {
+  cluster.get_store().get_data().set_full(false);
+  cluster.get_store().set_all_member_states(StoreMemberState::kRunning);
   for (int index = 0; index < cluster.get_node_count(); ++index) {
     cluster.get_node(index).set_conditions({});
     cluster.get_node(index).restart();  // A running node restarts only if a drain stops it.
@@ -37,19 +35,51 @@ Status poll_until_ok(SimulatedCluster& cluster, const std::function<Status(int)>
   }
 }
 
-// Sends no request about a finished match, because that could be what stops its replicas.
-Status end_running_matches(SimulatedCluster& cluster, int node_index) {
-  const StoreResponse records =
-      cluster.get_store().get_data().execute({.kind = StoreRequest::Kind::kList,
-                                              .key = std::string(kMatchKeyPrefix),
-                                              .range_end = std::string(kMatchKeyRangeEnd)});
-  Status status;
-  for (const StoreEntry& entry : records.entries) {
-    if (parse_match_config(entry.value)->phase == MatchPhase::kRunning) {
-      const std::string match_id = entry.key.substr(kMatchKeyPrefix.size());
-      cluster.call_node(node_index, EndMatchRequest{match_id});
-      status = make_error(StatusCode::kUnavailable, "{} neither ends nor aborts", match_id);
+// True if the processes of a majority of the match's voters have ended. A restarted node proves
+// that to the other of two voters, which then decides alone.
+bool has_lost_voter_majority(SimulatedCluster& cluster, const MatchConfig& config) {
+  const auto live_count = static_cast<std::size_t>(
+      std::ranges::count_if(config.list_voters(), [&](const VoterEndpoint& voter) {
+        return cluster.find_node(voter.worker.node).has_worker(voter.worker.id);
+      }));
+  return config.count_voters() == 2 ? live_count == 0 : !config.is_majority(live_count);
+}
+
+// The store also lists the matches that repeated creations without an id have left unused.
+std::set<std::string> list_match_ids(SimulatedCluster& cluster, const PlayerRecord& players) {
+  std::set<std::string> ids;
+  for (bool has_more = true; has_more;) {
+    const StoredMatches page = *cluster.get_store().get_data().execute(
+        StoreListMatches{.after_match_id = ids.empty() ? "" : *ids.rbegin()});
+    for (const StoredMatch& match : page.matches) {
+      ids.insert(match.match_id);
     }
+    has_more = page.has_more;
+  }
+  for (const auto& [match_id, match] : players.matches) {
+    ids.insert(match_id);
+  }
+  return ids;
+}
+
+// Sends no request about a finished match, because that could be what stops its replicas.
+Status end_running_matches(SimulatedCluster& cluster, const PlayerRecord& players, int node_index,
+                           bool accepts_unresolved) {
+  Status status;
+  for (const std::string& match_id : list_match_ids(cluster, players)) {
+    const MatchRecord record = cluster.get_record(match_id);
+    if (record.revision == 0 || record.config.is_final()) {
+      continue;
+    }
+    cluster.call_node(node_index, EndMatchRequest{match_id});
+    if (accepts_unresolved && has_lost_voter_majority(cluster, record.config)) {
+      const ControlResponse response = cluster.call_node(node_index, GetMatchRequest{match_id});
+      if (const auto* const match = std::get_if<MatchStatus>(&response.body);
+          match != nullptr && match->summary.phase == MatchPhase::kUnresolved) {
+        continue;
+      }
+    }
+    status = make_error(StatusCode::kUnavailable, "{} neither ends nor aborts", match_id);
   }
   return status;
 }
@@ -101,11 +131,16 @@ bool claims_complete_result(SimulatedCluster& cluster, int node_index,
 std::vector<std::string> check_results(SimulatedCluster& cluster, const ClusterSection& section,
                                        const PlayerRecord& players, const DataLosses& losses,
                                        const BackendHistories& backend) {
-  undo_faults(cluster, section);
-  const Status agreement = poll_until_ok(cluster, [&](int node_index) {
-    TICKWIRE_RETURN_IF_ERROR(end_running_matches(cluster, node_index));
-    return find_primary(cluster, section);
-  });
+  undo_faults(cluster);
+  const auto stop_matches = [&](bool accepts_unresolved) {
+    return poll_until_ok(cluster, [&](int node_index) {
+      TICKWIRE_RETURN_IF_ERROR(
+          end_running_matches(cluster, players, node_index, accepts_unresolved));
+      return find_primary(cluster, section);
+    });
+  };
+  // The first pass gives outcome recovery its time.
+  const Status agreement = stop_matches(false).is_ok() ? Status() : stop_matches(true);
   if (!agreement.is_ok()) {
     return {"after the last fault, " + agreement.get_message()};
   }

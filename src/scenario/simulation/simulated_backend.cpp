@@ -49,7 +49,15 @@ void SimulatedBackend::handle_result(Poll& poll, const ControlResponse& response
     return;
   }
   poll.read.result = std::get<MatchResult>(response.body);
-  send_request(poll, ReadEventsRequest{poll.match_id, 1}, &SimulatedBackend::handle_page);
+  request_next_page(poll);
+}
+
+void SimulatedBackend::request_next_page(Poll& poll) {
+  send_request(poll,
+               ReadEventsRequest{.match_id = poll.match_id,
+                                 .first_sequence = poll.read.event_hashes.size() + 1,
+                                 .result_revision = poll.read.result->result_revision},
+               &SimulatedBackend::handle_page);
 }
 
 void SimulatedBackend::handle_page(Poll& poll, const ControlResponse& response) {
@@ -69,8 +77,7 @@ void SimulatedBackend::handle_page(Poll& poll, const ControlResponse& response) 
   } else if (page.events.empty()) {
     finish_read(poll, {StatusCode::kUnavailable, "the events have no last page"});
   } else {
-    send_request(poll, ReadEventsRequest{poll.match_id, read.event_hashes.size() + 1},
-                 &SimulatedBackend::handle_page);
+    request_next_page(poll);
   }
 }
 
@@ -87,14 +94,18 @@ void SimulatedBackend::finish_read(Poll& poll, const Status& status) {
   }
   history.acknowledgement.start = std::min(history.acknowledgement.start, now);
   history.acknowledged_read = poll.read;
-  send_request(poll, AcknowledgeResultRequest{poll.match_id},
+  send_request(poll,
+               AcknowledgeResultRequest{.match_id = poll.match_id,
+                                        .result_revision = poll.read.result->result_revision},
                &SimulatedBackend::handle_acknowledgement);
 }
 
 void SimulatedBackend::handle_acknowledgement(Poll& poll, const ControlResponse& response) {
-  if (response.status.is_ok()) {
-    TimePoint& confirmation_time = histories_[poll.match_id].acknowledgement.end;
-    confirmation_time = std::min(confirmation_time, cluster_.get_time());
+  BackendHistory& history = histories_[poll.match_id];
+  if (response.status.is_ok() && history.acknowledgement.end == kNever) {
+    history.acknowledgement.end = cluster_.get_time();
+    history.acknowledged_revision = poll.read.result->result_revision;
+    history.acknowledged_phase = poll.read.result->phase;
   }
   schedule_read(poll);
 }

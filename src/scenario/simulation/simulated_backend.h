@@ -21,6 +21,9 @@ struct BackendHistory {
   // From the first request for the acknowledgement until its first confirmation.
   TimeInterval acknowledgement{kNever, kNever};
   std::optional<ResultRead> acknowledged_read;  // The last read before such a request.
+  // Of the result at the first confirmation. One that changes later is offered again.
+  std::uint64_t acknowledged_revision = 0;
+  MatchPhase acknowledged_phase = MatchPhase::kEnded;
 };
 
 using BackendHistories = std::map<std::string, BackendHistory>;  // By match id.
@@ -58,6 +61,7 @@ class SimulatedBackend {
   void send_request(Poll& poll, ControlRequest request, Handler handler);
   void start_read(Poll& poll);
   void handle_result(Poll& poll, const ControlResponse& response);
+  void request_next_page(Poll& poll);
   void handle_page(Poll& poll, const ControlResponse& response);
   void finish_read(Poll& poll, const Status& status);
   void handle_acknowledgement(Poll& poll, const ControlResponse& response);

@@ -71,19 +71,17 @@ SimulatedNode& SimulatedCluster::find_node(std::string_view name) {
 }
 
 MatchRecord SimulatedCluster::get_record(const std::string& match_id) const {
-  const InvariantMonitor::RecordHistory& records = environment_.monitor.get_records(match_id);
-  return records.empty()
-             ? MatchRecord()
-             : MatchRecord{.config = records.rbegin()->second, .revision = records.rbegin()->first};
+  return environment_.monitor.get_newest_record(match_id);
 }
 
 void SimulatedCluster::submit_request(int node_index, ControlRequest request,
                                       ControlCallback callback) {
+  std::string match_id = get_match_id(request);
   get_node(node_index)
       .submit_control_request(
-          std::move(request),
-          [this, node_index, callback = std::move(callback)](ControlResponse response) {
-            environment_.monitor.handle_control_response(node_index, response);
+          std::move(request), [this, node_index, match_id = std::move(match_id),
+                               callback = std::move(callback)](ControlResponse response) {
+            environment_.monitor.handle_control_response(node_index, match_id, response);
             if (auto* status = std::get_if<MatchStatus>(&response.body);
                 status != nullptr && status->progress) {
               const MachineClock& clock =

@@ -39,9 +39,11 @@ SimulatedNode::SimulatedNode(SimulationEnvironment& environment, int node_index,
               fmt::format("machine-{}", environment.options.cluster.get_machine_index(node_index)),
           .zone = fmt::format("zone-{}", environment.options.cluster.get_zone_index(node_index))},
       disk_(std::make_unique<MemoryFileSystem>(endpoint_.node + "/journal")),
-      process_{.node_index = node_index,
-               .clock = clock,
-               .request_exit = [this] { exit_timer_.schedule(environment_.queue.get_time()); }},
+      process_{
+          .node_index = node_index,
+          .clock = clock,
+          .request_exit = [this] { exit_timer_.schedule(environment_.queue.get_time()); },
+          .deliver_local_message = std::bind_front(&SimulatedNode::deliver_local_message, this)},
       exit_timer_(environment.queue, [this] { handle_exit_request(); }) {
   start_process();
 }
@@ -50,6 +52,10 @@ std::string SimulatedNode::make_name(int node_index) { return fmt::format("node-
 
 bool SimulatedNode::is_ready() const {
   return is_running() && control_plane_->get_service().is_ready();
+}
+
+bool SimulatedNode::has_worker(WorkerId id) const {
+  return std::ranges::any_of(workers_, [&](const auto& worker) { return worker->get_id() == id; });
 }
 
 ControlPlaneStats SimulatedNode::get_control_plane_stats() const {
@@ -223,6 +229,14 @@ WorkerOptions SimulatedNode::make_thread_options(int thread_index) {
       Address::from_ipv4(kFirstNodeIp + process_.node_index, kFirstClientPort + thread_index);
   options.endpoint.peer_address = get_peer_address(thread_index);
   return options;
+}
+
+void SimulatedNode::deliver_local_message(std::size_t thread_index, LocalMessage message) {
+  if (thread_index == workers_.size()) {
+    control_plane_->post_local_message(std::move(message));
+  } else {
+    workers_.at(thread_index)->post_local_message(std::move(message));
+  }
 }
 
 void SimulatedNode::start_process() {

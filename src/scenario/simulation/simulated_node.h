@@ -22,6 +22,7 @@ class SimulatedNode {
   [[nodiscard]] const MachineClock& get_clock() const { return process_.clock; }
   [[nodiscard]] bool is_running() const { return !workers_.empty(); }
   [[nodiscard]] bool is_ready() const;
+  [[nodiscard]] bool has_worker(WorkerId id) const;  // In this run of the process.
   // Both require a running node.
   [[nodiscard]] ControlPlaneStats get_control_plane_stats() const;
   [[nodiscard]] WorkerStats get_worker_stats(std::size_t worker_index = 0) const;
@@ -61,6 +62,7 @@ class SimulatedNode {
   [[nodiscard]] WorkerOptions make_thread_options(int thread_index);
   template <class Message>
   void post_to_all_threads(const Message& message);
+  void deliver_local_message(std::size_t thread_index, LocalMessage message);
   void start_process();
   void handle_exit_request();
   void end_process();

@@ -16,6 +16,7 @@ SimulatedWorker::SimulatedWorker(SimulationEnvironment& environment, ProcessCont
                                  WorkerOptions options)
     : SimulatedThread(environment, process, options.endpoint.peer_address),
       game_(environment.game),
+      id_(options.endpoint.id),
       worker_index_(options.worker_index),
       client_socket_(environment.network, options.endpoint.client_address,
                      [this](TimePoint time) { timer_.schedule(get_client_poll_time(time)); }) {

@@ -17,6 +17,7 @@ class SimulatedWorker final : public SimulatedThread<Worker, WorkerIo> {
                   WorkerOptions options);
   ~SimulatedWorker() override;
 
+  [[nodiscard]] WorkerId get_id() const { return id_; }
   // Call just before the process ends, if the game has crashed on any of its workers.
   void handle_process_crash();
 
@@ -39,6 +40,7 @@ class SimulatedWorker final : public SimulatedThread<Worker, WorkerIo> {
   void crash_background_task(std::uint64_t task_id);
 
   GameDefinition game_;  // That of the environment, with injected load failures.
+  WorkerId id_;
   std::size_t worker_index_;
   SimulatedSocket client_socket_;
   Sink client_sink_;

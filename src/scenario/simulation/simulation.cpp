@@ -20,8 +20,8 @@ namespace {
 
 // Far beyond the director's own timeout for the drain.
 constexpr Duration kDrainTimeout = 1h;
-// With two round trips between nodes, about the duration of a change of configuration.
-constexpr Duration kStoreWriteTime = 8ms;
+// With four round trips between nodes, about the duration of a change of configuration.
+constexpr Duration kMinDecisionTime = 2ms;
 
 // The check reads one match at a time, which would dominate the run of a fleet.
 constexpr int kMaxResultCheckNodeCount = 100;
@@ -44,7 +44,8 @@ SimulatedClusterOptions make_cluster_options(const Scenario& scenario) {
       .extra_tick_cost = from_milliseconds(scenario.match.extra_tick_cost_us / 1000),
       .costs = costs,
       .batch_thread_count =
-          is_large ? std::clamp(std::thread::hardware_concurrency(), 1U, kMaxBatchThreadCount) : 0};
+          is_large ? std::clamp(std::thread::hardware_concurrency(), 1U, kMaxBatchThreadCount) : 0,
+      .outbox_retention = from_seconds(scenario.simulation.outbox_retention_s)};
 }
 
 // Connects the director and the players to a simulated cluster.
@@ -69,6 +70,8 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
          .handle_crash = [this](int node) { forward_crash(node); },
          .handle_restart = [this](int node) { director_.handle_node_restart(node, get_time()); },
          .record_tick_start_delay = [this](Duration delay) { record_tick_start_delay(delay); }});
+    cluster_.get_monitor().set_record_observer(
+        std::bind_front(&ScenarioSimulation::forward_record, this));
     director_timer_.schedule(start_time_);
     if (scenario.cluster.node_count <= kMaxResultCheckNodeCount) {
       deletion_check_.emplace(cluster_, backend_.get_histories());
@@ -90,6 +93,9 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     if (deletion_check_) {
       std::ranges::move(check_backend(result.record.players),
                         std::back_inserter(result.record.director.failures));
+      for (const auto& [match_id, match] : result.record.players.matches) {
+        result.unresolved_match_count += cluster_.get_record(match_id).config.is_final() ? 0 : 1;
+      }
       result.checked_deletion_count = deletion_check_->get_deletion_count();
     }
     std::vector<JournalSource> sources = cluster_.shut_down();
@@ -102,6 +108,10 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
                            .thread_count = options.checker_thread_count});
     result.check_result = check_run(scenario_, checker, result.record);
     result.check_result.merge({.failures = game_.get_failures()});
+    for (const std::string& violation : cluster_.get_monitor().get_violations()) {
+      result.check_result.add_violation(ViolationKind::kHistoryForked, violation);
+    }
+    result.checked_record_count = cluster_.get_monitor().get_checked_record_count();
     return result;
   }
 
@@ -191,7 +201,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     }
     if (deletion_check_ &&
         (action == FaultAction::kKillWipe || action == FaultAction::kKillStale)) {
-      deletion_check_->handle_disk_loss(node_index);
+      deletion_check_->observe_disk(node_index);
     }
   }
 
@@ -204,25 +214,27 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
 
   void set_store_member_state(int member_index, StoreMemberState state) override {
     constexpr std::array<std::string_view, 3> kStateNames{"running", "paused", "killed"};
-    write_trace(fmt::format("etcd-{}", member_index),
+    write_trace(fmt::format("store-{}", member_index),
                 kStateNames.at(static_cast<std::size_t>(state)));
     cluster_.get_store().set_member_state(member_index, state);
   }
 
   void start_simulated_fault(FaultAction action, const std::string& match_id,
                              TimePoint end_time) override {
-    write_trace(action < FaultAction::kEndMatch ? "etcd" : "backend", to_string(action));
-    SimulatedStore& store = cluster_.get_store();
+    write_trace(action < FaultAction::kEndMatch ? "store" : "backend", to_string(action));
+    MemoryStore& store = cluster_.get_store().get_data();
     if (action == FaultAction::kDeleteRecord) {
-      delete_store_keys(get_match_key(match_id), get_match_key(match_id) + '\0');
+      losses_.store_loss_times.push_back(get_time());
+      store.delete_match(match_id);
     } else if (action == FaultAction::kDeleteAllKeys) {
-      losses_.has_lost_claims = true;
-      delete_store_keys("", "\xff");
+      losses_.store_loss_times.push_back(get_time());
+      store.clear();
     } else if (action == FaultAction::kRestoreStore) {
-      run_during_scenario(end_time, [this, backup = store.get_data()] { restore_store(backup); });
+      run_during_scenario(end_time,
+                          [this, backup = store.create_backup()] { restore_store(backup); });
     } else if (action == FaultAction::kStoreFull) {
-      store.set_alarm(true);
-      run_during_scenario(end_time, [&store] { store.set_alarm(false); });
+      store.set_full(true);
+      run_during_scenario(end_time, [&store] { store.set_full(false); });
     } else if (action == FaultAction::kReadResult) {
       backend_.poll_result(match_id);
     } else if (action == FaultAction::kAcknowledgeResult) {
@@ -239,23 +251,10 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     });
   }
 
-  void restore_store(const MemoryStore& backup) {
-    write_trace("etcd", "the backup is restored");
-    cluster_.get_store().get_data() = backup;
-    losses_.restore_time = std::min(losses_.restore_time, get_time());
-    losses_.last_store_loss_time = get_time();
-    losses_.has_lost_claims = true;
-  }
-
-  void delete_store_keys(const std::string& first_key, const std::string& range_end) {
-    losses_.key_deletion_time = std::min(losses_.key_deletion_time, get_time());
-    losses_.last_store_loss_time = get_time();
-    MemoryStore& store = cluster_.get_store().get_data();
-    const StoreRequest list{
-        .kind = StoreRequest::Kind::kList, .key = first_key, .range_end = range_end};
-    for (const StoreEntry& entry : store.execute(list).entries) {
-      store.execute(make_delete_request(entry));
-    }
+  void restore_store(const Bytes& backup) {
+    write_trace("store", "the backup is restored");
+    cluster_.get_store().get_data().restore_backup(backup);
+    losses_.store_loss_times.push_back(get_time());
   }
 
   Result<std::unique_ptr<PlayerSocket>> open_socket() override { return cluster_.open_socket(); }
@@ -284,8 +283,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
   void forward_event(int node_index, const NodeEvent& event) {
     trace_event(node_index, event);
     const Duration max_delay =
-        kStoreWriteTime + from_milliseconds(2 * scenario_.cluster.link_rtt_ms +
-                                            scenario_.simulation.store_delay_ms / 2);
+        kMinDecisionTime + from_milliseconds(4 * scenario_.cluster.link_rtt_ms);
     last_event_time_ =
         std::max(last_event_time_, get_time() + draw_duration(random_, {}, max_delay));
     cluster_.get_queue().post(last_event_time_, [this, node_index, event] {
@@ -294,6 +292,19 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
       }
       director_.handle_node_event(node_index, event, get_time());
       schedule_director();
+    });
+  }
+
+  void forward_record(const std::string& match_id, const MatchConfig& config) {
+    std::string voters;
+    for (const VoterEndpoint& voter : config.list_voters()) {
+      voters +=
+          fmt::format(" {}{}", voter.worker.node, config.has_member(voter.id) ? "" : "(witness)");
+    }
+    write_trace("voters", fmt::format("{} {} term={}{}", to_string(config.phase), match_id,
+                                      config.term, voters));
+    run_during_scenario(get_time(), [this, summary = summarize_match(match_id, config)] {
+      director_.handle_decided_record(summary, get_time());
     });
   }
 

@@ -21,7 +21,9 @@ struct SimulationOptions {
 struct SimulationResult {
   RunRecord record;
   CheckResult check_result;
-  std::uint64_t checked_deletion_count = 0;  // Of archive files.
+  std::uint64_t checked_deletion_count = 0;  // Of outbox files.
+  std::uint64_t checked_record_count = 0;
+  std::uint64_t unresolved_match_count = 0;  // After all faults were undone.
 };
 
 // The result depends only on `scenario` and `application`. Several threads may call it at once.

@@ -101,6 +101,8 @@ class Sweep {
     summary_.fault_count += director.faults.size();
     summary_.primary_change_count += director.primary_change_count;
     summary_.aborted_match_count += director.aborted_match_ids.size();
+    summary_.unresolved_match_count += result.unresolved_match_count;
+    summary_.checked_record_count += result.checked_record_count;
     summary_.checked_deletion_count += result.checked_deletion_count;
     summary_.checked.inputs += result.check_result.checked.inputs;
     summary_.checked.events += result.check_result.checked.events;

@@ -1,0 +1,120 @@
+#include "scenario/simulation/invariant_monitor.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "node/voting/published_record.h"
+
+namespace tickwire {
+
+void InvariantMonitor::handle_journal_record(int node_index, ByteSpan record) {
+  const std::optional<JournalRecord> decoded = decode_record(record);
+  const auto* const voter = decoded ? std::get_if<VoterEntryRecord>(&decoded->body) : nullptr;
+  if (voter == nullptr) {
+    return;
+  }
+  if (const Result<PublishedRecord> entry = decode_voter_entry(voter->entry); entry.is_ok()) {
+    check_record(node_index, entry->match_id, entry->revision, entry->config);
+  }
+}
+
+void InvariantMonitor::handle_store_request(int node_index, const StoreRequest& request) {
+  if (const auto* const batch = std::get_if<StoreReportMatches>(&request)) {
+    for (const MatchReport& report : batch->reports) {
+      check_report(node_index, report);
+    }
+  } else if (const auto* const upload = std::get_if<StoreUploadCopy>(&request)) {
+    check_report(node_index, upload->report);
+  }
+}
+
+void InvariantMonitor::handle_control_response(int node_index, const std::string& match_id,
+                                               const ControlResponse& response) {
+  if (const auto* const status = std::get_if<MatchStatus>(&response.body)) {
+    const MatchSummary& summary = status->summary;
+    current_incarnations_[summary.match_id] = summary.incarnation;
+    check_outcome(node_index, summary.match_id, summary.incarnation, summary.phase);
+  } else if (const auto* const result = std::get_if<MatchResult>(&response.body)) {
+    check_outcome(node_index, match_id, result->incarnation, result->phase);
+  } else if (const auto* const page = std::get_if<MatchPage>(&response.body)) {
+    for (const MatchSummary& summary : page->matches) {
+      check_outcome(node_index, summary.match_id, summary.incarnation, summary.phase);
+    }
+  }
+}
+
+const InvariantMonitor::RecordHistory& InvariantMonitor::get_records(
+    const std::string& match_id) const {
+  return get_current_history(match_id).records;
+}
+
+MatchRecord InvariantMonitor::get_newest_record(const std::string& match_id) const {
+  const IncarnationHistory& history = get_current_history(match_id);
+  if (history.recovered_record.revision > 0 || history.records.empty()) {
+    return history.recovered_record;
+  }
+  return {.config = history.records.rbegin()->second, .revision = history.records.rbegin()->first};
+}
+
+const InvariantMonitor::IncarnationHistory& InvariantMonitor::get_current_history(
+    const std::string& match_id) const {
+  static const IncarnationHistory kEmptyHistory;
+  const auto current = current_incarnations_.find(match_id);
+  return current == current_incarnations_.end() ? kEmptyHistory : histories_.at(*current);
+}
+
+InvariantMonitor::IncarnationHistory& InvariantMonitor::get_history(const std::string& match_id,
+                                                                    Incarnation incarnation) {
+  current_incarnations_.try_emplace(match_id, incarnation);
+  return histories_[{match_id, incarnation}];
+}
+
+void InvariantMonitor::check_report(int node_index, const MatchReport& report) {
+  check_record(node_index, report.match_id, report.revision, report.record);
+  check_outcome(node_index, report.match_id, report.record.incarnation, report.record.phase);
+}
+
+void InvariantMonitor::check_record(int node_index, const std::string& match_id, Revision revision,
+                                    const MatchConfig& config) {
+  if (revision == 0) {
+    return;
+  }
+  IncarnationHistory& history = get_history(match_id, config.incarnation);
+  if (config.abort_cause == AbortCause::kQuorumLost) {
+    history.recovered_record = {.config = config, .revision = revision};
+    return;
+  }
+  const auto [entry, is_new] = history.records.try_emplace(revision, config);
+  if (is_new) {
+    ++checked_record_count_;
+    if (record_observer_ && revision == history.records.rbegin()->first) {
+      record_observer_(match_id, config);
+    }
+  } else if (entry->second != config) {
+    add_violation(fmt::format("node-{} has a second record of revision {} of {}", node_index,
+                              revision, match_id));
+  }
+}
+
+void InvariantMonitor::check_outcome(int node_index, const std::string& match_id,
+                                     Incarnation incarnation, MatchPhase phase) {
+  MatchPhase& published_phase = get_history(match_id, incarnation).published_phase;
+  if (phase != MatchPhase::kEnded && phase != MatchPhase::kAborted) {
+    return;
+  }
+  if (published_phase == MatchPhase::kRunning) {
+    published_phase = phase;
+  } else if (published_phase != phase) {
+    add_violation(fmt::format("node-{} has changed the outcome of {} from {} to {}", node_index,
+                              match_id, to_string(published_phase), to_string(phase)));
+  }
+}
+
+void InvariantMonitor::add_violation(std::string message) {
+  if (std::ranges::find(violations_, message) == violations_.end()) {
+    violations_.push_back(std::move(message));
+  }
+}
+
+}  // namespace tickwire
