@@ -4,7 +4,6 @@
 
 #include "cli/commands.h"
 #include "cli/journal_output.h"
-#include "journal/archive_origins.h"
 #include "journal/match_export.h"
 #include "runtime/disk/journal_set.h"
 #include "runtime/http/api_fields.h"
@@ -38,28 +37,14 @@ Json describe_archive(const ArchiveSummary& summary, const FileSystem& files) {
 
 Status describe_archives(const FileSystem& files, Json& rows,
                          std::vector<std::string>& corruptions) {
-  const auto match_ids = list_archives(files);
-  TICKWIRE_RETURN_IF_ERROR(match_ids);
-  for (const std::string& match_id : *match_ids) {
-    const auto archive = ArchiveReader::open(files, make_archive_name(match_id));
-    const Status status = archive.is_ok() ? archive->verify_events() : archive.get_status();
-    if (status.is_ok()) {
-      rows.push_back(describe_archive(archive->get_summary(), files));
-    } else if (status.get_code() != StatusCode::kNotFound) {
-      corruptions.push_back(status.get_message());
-    }
-  }
-  return {};
-}
-
-Status verify_renamed_files(const FileSystem& files, std::vector<std::string>& corruptions) {
-  const auto renamed_files = list_renamed_files(files);
-  TICKWIRE_RETURN_IF_ERROR(renamed_files);
-  for (const SideFile& file : *renamed_files) {
-    const auto archive = ArchiveReader::open(files, file.name);
-    const Status status = archive.is_ok() ? archive->verify_events() : archive.get_status();
-    if (!status.is_ok() && status.get_code() != StatusCode::kNotFound) {
-      corruptions.push_back(status.get_message());
+  const auto archives = list_archives(files);
+  TICKWIRE_RETURN_IF_ERROR(archives);
+  for (const ArchiveName& archive : *archives) {
+    const Result<ArchiveSummary> summary = verify_archive(files, archive.name);
+    if (summary.is_ok() && !archive.is_renamed) {
+      rows.push_back(describe_archive(*summary, files));
+    } else if (!summary.is_ok() && summary.get_status().get_code() != StatusCode::kNotFound) {
+      corruptions.push_back(summary.get_status().get_message());
     }
   }
   return {};
@@ -75,8 +60,6 @@ Status list_journals(const JournalArguments& arguments) {
   }
   for (const FileSystem* files : (*journals)->get_directories()) {
     TICKWIRE_RETURN_IF_ERROR(describe_archives(*files, rows, corruptions));
-    TICKWIRE_RETURN_IF_ERROR(verify_renamed_files(*files, corruptions));
-    verify_origins_files(*files, corruptions);
   }
   std::stable_sort(rows.begin(), rows.end(), [](const Json& left, const Json& right) {
     return left["match_id"] < right["match_id"];
@@ -110,12 +93,10 @@ void print_export(const MatchExport& output, const Schema* schema,
   }
   ranges.push_back(&output.events);
   if (prints_json) {
-    Json header = JsonMapper::write(
-        MatchResult{.result = summary.result, .missing_event_count = missing_count});
-    for (const char* name : {"phase", "end_reason", "missing_nodes", "may_lack_events"}) {
-      header.erase(name);
-    }
+    // `result` has the encoding that the API uses.
+    Json header = {{"result", JsonMapper::write(MatchResult{.result = summary.result})["result"]}};
     header.update({{"last_tick", summary.position.tick},
+                   {"missing_event_count", missing_count},
                    {"saved_tick", summary.saved_tick},
                    {"match_id", summary.match_id},
                    {"build", summary.build},

@@ -12,25 +12,33 @@ constexpr int kMaxDataLossCount = 3;
 
 }  // namespace
 
-Result<std::optional<std::string>> ArchiveBuilder::write_part(ArchiveStore& store,
-                                                              bool is_orphaned) {
-  Result<std::optional<std::string>> path = continue_file(store, is_orphaned);
-  if (!path.is_ok()) {
+Result<bool> ArchiveBuilder::write_part(ArchiveStore& store) {
+  Result<bool> is_installed = continue_file(store);
+  if (!is_installed.is_ok()) {
     file_->remove();
     file_.reset();
     data_loss_count_ =
-        path.get_status().get_code() == StatusCode::kDataLoss ? data_loss_count_ + 1 : 0;
+        is_installed.get_status().get_code() == StatusCode::kDataLoss ? data_loss_count_ + 1 : 0;
     if (data_loss_count_ >= kMaxDataLossCount) {
       TICKWIRE_RETURN_IF_ERROR(skip_lost_pages(store));
     }
-  } else if (*path) {
+  } else if (*is_installed) {
+    file_.reset();
     spool_->remove_files();
   }
-  return path;
+  return is_installed;
 }
 
-Result<std::optional<std::string>> ArchiveBuilder::continue_file(ArchiveStore& store,
-                                                                 bool is_orphaned) {
+Status ArchiveBuilder::write_all_parts(ArchiveStore& store) {
+  while (true) {
+    const Result<bool> is_installed = write_part(store);
+    if (!is_installed.is_ok() || *is_installed) {
+      return is_installed.get_status();
+    }
+  }
+}
+
+Result<bool> ArchiveBuilder::continue_file(ArchiveStore& store) {
   if (!file_) {
     spool_->reset_restore_backoff();
     file_ = store.make_scratch_file(summary_.replica_id);
@@ -38,17 +46,16 @@ Result<std::optional<std::string>> ArchiveBuilder::continue_file(ArchiveStore& s
   }
   TICKWIRE_RETURN_IF_ERROR(write_pages(store));
   if (page_index_ < pages_.size()) {
-    return {std::nullopt};
+    return false;
   }
   TICKWIRE_RETURN_IF_ERROR(file_->append(encode_archive_trailer(summary_)));
-  if (is_orphaned) {
-    Result<std::string> path =
-        store.commit_orphaned_copy(summary_.match_id, summary_.replica_id, *file_);
-    TICKWIRE_RETURN_IF_ERROR(path);
-    return {*std::move(path)};
-  }
-  TICKWIRE_RETURN_IF_ERROR(store.commit_copy(summary_.match_id, *file_));
-  return {store.get_files().get_path(make_archive_name(summary_.match_id))};
+  TICKWIRE_RETURN_IF_ERROR(file_->sync());
+  TICKWIRE_RETURN_IF_ERROR(verify_archive(store.get_files(), file_->get_name()));
+  OutboxFile outbox_file{summary_.match_id, summary_.identity.incarnation, summary_.replica_id,
+                         summary_.first_event};
+  TICKWIRE_RETURN_IF_ERROR(store.install_file(*file_, outbox_file.get_name()));
+  installed_files_.push_back(std::move(outbox_file));
+  return true;
 }
 
 // The log stays open until the copy is written, and keeps all later segments from being deleted.
@@ -68,7 +75,7 @@ Status ArchiveBuilder::skip_lost_pages(ArchiveStore& store) {
       continue;
     }
     TICKWIRE_RETURN_IF_ERROR(
-        write_orphaned_events(store, std::exchange(intact_events, EventLog(end))));
+        write_earlier_events(store, std::exchange(intact_events, EventLog(end))));
     summary_.first_event = end;
     summary_.history_term = summary_.position.term;
   }
@@ -77,11 +84,11 @@ Status ArchiveBuilder::skip_lost_pages(ArchiveStore& store) {
              : make_error(
                    StatusCode::kDataLoss,
                    "the scratch file and the log are both damaged, so this node's copy starts "
-                   "at event {}; its intact earlier events are in orphaned files",
+                   "at event {}; its intact earlier events are in separate files",
                    summary_.first_event);
 }
 
-Status ArchiveBuilder::write_orphaned_events(ArchiveStore& store, EventLog events) const {
+Status ArchiveBuilder::write_earlier_events(ArchiveStore& store, EventLog events) {
   if (events.get_first_sequence() == events.get_next_sequence()) {
     return {};
   }
@@ -95,16 +102,9 @@ Status ArchiveBuilder::write_orphaned_events(ArchiveStore& store, EventLog event
   ArchiveBuilder builder(summary,
                          std::make_shared<EventSpool>(summary.match_id, summary.replica_id),
                          std::move(events));
-  while (true) {
-    const Result<std::optional<std::string>> path =
-        builder.continue_file(store, /*is_orphaned=*/true);
-    if (!path.is_ok()) {
-      builder.file_->remove();
-    }
-    if (!path.is_ok() || *path) {
-      return path.get_status();
-    }
-  }
+  TICKWIRE_RETURN_IF_ERROR(builder.write_all_parts(store));
+  installed_files_.push_back(builder.installed_files_.back());
+  return {};
 }
 
 Status ArchiveBuilder::write_header() {

@@ -1,17 +1,31 @@
 #include "journal/archive_file.h"
 
 #include "common/error.h"
+#include "journal/outbox_file.h"
 #include "match/envelope.h"
 
 namespace tickwire {
 namespace {
 
-constexpr std::string_view kNamePrefix = "archive-";
-constexpr std::string_view kNameSuffix = ".twa";
 constexpr std::size_t kHeaderOffset = sizeof(std::uint32_t);
 constexpr std::size_t kMaxTrailerBytes = 64;
 // Between two replicas' estimates, which depend on their wall clocks and on the match's stalls.
 constexpr Duration kMaxCreationTimeDifference = 5min;
+
+std::optional<ArchiveName> parse_archive_name(const std::string& name) {
+  if (const std::optional<OutboxFile> file = parse_outbox_name(name)) {
+    return ArchiveName{name, file->match_id};
+  }
+  constexpr std::string_view kOldPrefix = "archive-";
+  const std::size_t id_end = name.rfind(".twa");
+  const bool is_renamed =
+      name.ends_with(".corrupt") || name.ends_with(".orphaned") || name.ends_with(".displaced");
+  if (!name.starts_with(kOldPrefix) || id_end == std::string::npos ||
+      (!is_renamed && !name.ends_with(".twa"))) {
+    return std::nullopt;
+  }
+  return ArchiveName{name, name.substr(kOldPrefix.size(), id_end - kOldPrefix.size()), is_renamed};
+}
 
 }  // namespace
 
@@ -28,13 +42,7 @@ Tick get_last_shared_tick(const ArchiveSummary& source, Term history_term) {
 
 Bytes encode_archive_header(const ArchiveSummary& summary, std::vector<ArchivePage> pages) {
   Bytes identity_page;
-  Bytes unconfirmed_end_page;
   if (summary.identity.incarnation != 0) {
-    if (summary.is_end_unconfirmed) {
-      unconfirmed_end_page = wrap_content(kArchiveFormatVersion, {});
-      pages.insert(pages.begin(),
-                   {.size = static_cast<std::uint32_t>(unconfirmed_end_page.size())});
-    }
     identity_page = wrap_content(kArchiveFormatVersion, serialize(summary.identity));
     pages.insert(pages.begin(), {.size = static_cast<std::uint32_t>(identity_page.size())});
   }
@@ -55,7 +63,6 @@ Bytes encode_archive_header(const ArchiveSummary& summary, std::vector<ArchivePa
   writer.write_fixed(static_cast<std::uint32_t>(block.size()));
   writer.write_bytes(block);
   writer.write_bytes(identity_page);
-  writer.write_bytes(unconfirmed_end_page);
   return bytes;
 }
 
@@ -77,47 +84,23 @@ Bytes encode_archive_trailer(const ArchiveSummary& summary) {
   return wrap_content(kArchiveFormatVersion, serialize(summary.creation_time));
 }
 
-std::string make_archive_name(std::string_view match_id) {
-  return fmt::format("{}{}{}", kNamePrefix, match_id, kNameSuffix);
-}
-
-Result<std::vector<std::string>> list_archives(const FileSystem& files, std::string_view suffix) {
+Result<std::vector<ArchiveName>> list_archives(const FileSystem& files) {
   const auto infos = files.list_files();
   TICKWIRE_RETURN_IF_ERROR(infos);
-  const std::string name_end = fmt::format("{}{}", kNameSuffix, suffix);
-  std::vector<std::string> match_ids;
-  for (const auto& [name, size] : *infos) {
-    if (name.starts_with(kNamePrefix) && name.ends_with(name_end)) {
-      match_ids.push_back(
-          name.substr(kNamePrefix.size(), name.size() - kNamePrefix.size() - name_end.size()));
+  std::vector<ArchiveName> archives;
+  for (const FileInfo& info : *infos) {
+    if (std::optional<ArchiveName> archive = parse_archive_name(info.name)) {
+      archives.push_back(*std::move(archive));
     }
   }
-  return match_ids;
+  return archives;
 }
 
-Result<std::vector<SideFile>> list_side_files(const FileSystem& files) {
-  const auto infos = files.list_files();
-  TICKWIRE_RETURN_IF_ERROR(infos);
-  std::vector<SideFile> side_files;
-  for (const auto& [name, size] : *infos) {
-    const std::size_t id_end = name.rfind(kNameSuffix);
-    if (name.starts_with(kNamePrefix) && id_end != std::string::npos &&
-        (name.ends_with(kOrphanedSuffix) || name.ends_with(kDisplacedSuffix))) {
-      side_files.push_back({name, name.substr(kNamePrefix.size(), id_end - kNamePrefix.size())});
-    }
-  }
-  return side_files;
-}
-
-Result<std::vector<SideFile>> list_renamed_files(const FileSystem& files) {
-  Result<std::vector<SideFile>> renamed_files = list_side_files(files);
-  TICKWIRE_RETURN_IF_ERROR(renamed_files);
-  const Result<std::vector<std::string>> match_ids = list_archives(files, kCorruptSuffix);
-  TICKWIRE_RETURN_IF_ERROR(match_ids);
-  for (const std::string& match_id : *match_ids) {
-    renamed_files->push_back({make_archive_name(match_id) + kCorruptSuffix, match_id});
-  }
-  return renamed_files;
+Result<ArchiveSummary> verify_archive(const FileSystem& files, const std::string& name) {
+  const Result<ArchiveReader> reader = ArchiveReader::open(files, name);
+  TICKWIRE_RETURN_IF_ERROR(reader);
+  TICKWIRE_RETURN_IF_ERROR(reader->verify_events());
+  return reader->get_summary();
 }
 
 Result<ArchiveReader> ArchiveReader::open(const FileSystem& files, std::string name) {
@@ -138,24 +121,6 @@ Result<ArchiveReader> ArchiveReader::open_damaged_file(const FileSystem& files, 
   TICKWIRE_RETURN_IF_ERROR(reader.read_leading_blocks());
   std::ignore = reader.read_trailer();
   return reader;
-}
-
-Result<EventSequence> ArchiveReader::find_intact_tail() const {
-  Bytes buffer;
-  std::uint64_t offset = first_page_offset_;
-  EventSequence end_sequence = header_.summary.first_event;
-  EventSequence tail_sequence = end_sequence;
-  for (const ArchivePage& page : header_.pages) {
-    const Status status = read_block(offset, page.size, buffer).get_status();
-    offset += page.size;
-    end_sequence += page.event_count;
-    if (status.get_code() == StatusCode::kDataLoss) {
-      tail_sequence = end_sequence;
-    } else if (!status.is_ok()) {
-      return status;
-    }
-  }
-  return tail_sequence;
 }
 
 std::vector<SequenceRange> ArchiveReader::list_intact_ranges() const {
@@ -210,8 +175,6 @@ Status ArchiveReader::read_identity() {
   if (header_.pages.empty() || header_.pages.front().event_count != 0) {
     return {};
   }
-  header_.summary.is_end_unconfirmed =
-      header_.pages.size() > 1 && header_.pages[1].event_count == 0;
   Bytes buffer;
   const Result<ByteSpan> content =
       read_block(first_page_offset_, header_.pages.front().size, buffer);

@@ -29,9 +29,6 @@ struct ArchiveSummary {
   Term history_term = 0;  // Of such a copy; see Checkpoint.
   // It is in a first page that has no events, which releases before 0.4.0 skip and do not write.
   MatchIdentity identity;
-  // The copy has the saved end, but was recovered from an open log, so its replica may never have
-  // read the phase `ended`. A second page without events stores it, which requires an incarnation.
-  bool is_end_unconfirmed = false;
 
   // A deposed primary may have a last frame too, but that one was never saved.
   [[nodiscard]] bool has_saved_end() const { return is_over && saved_tick == position.tick; }
@@ -65,27 +62,16 @@ ArchivePage append_archive_page(const EventLog& events, EventSequence first, Eve
                                 Bytes& output);
 [[nodiscard]] Bytes encode_archive_trailer(const ArchiveSummary& summary);
 
-[[nodiscard]] std::string make_archive_name(std::string_view match_id);
-// Follows the name of an archive file that has failed its verification.
-inline constexpr const char* kCorruptSuffix = ".corrupt";
-// Returns the ids of the matches that have an archive file, with `suffix` after its name.
-Result<std::vector<std::string>> list_archives(const FileSystem& files,
-                                               std::string_view suffix = {});
-
-// The name of a copy that no node serves is that of the archive file, followed by a dot, a part
-// without a dot, and one of these.
-inline constexpr std::string_view kOrphanedSuffix = ".orphaned";
-inline constexpr std::string_view kDisplacedSuffix = ".displaced";
-
-struct SideFile {
+struct ArchiveName {
   std::string name;
   std::string match_id;
+  bool is_renamed = false;  // By a release up to 0.4.0, to *.corrupt, *.orphaned or *.displaced.
 };
 
-// Returns the orphaned and the displaced files.
-Result<std::vector<SideFile>> list_side_files(const FileSystem& files);
-// Returns those and the files with kCorruptSuffix.
-Result<std::vector<SideFile>> list_renamed_files(const FileSystem& files);
+// Lists the outbox files, and the archive files of releases up to 0.4.0.
+Result<std::vector<ArchiveName>> list_archives(const FileSystem& files);
+// Reads the whole file `name`.
+Result<ArchiveSummary> verify_archive(const FileSystem& files, const std::string& name);
 
 struct SequenceRange {
   EventSequence first = 0;
@@ -112,8 +98,6 @@ class ArchiveReader {
                      const std::function<bool(const EventView&)>& visit) const;
   // Reads every page.
   Status verify_events() const;
-  // Returns the sequence that follows the last corrupt page, or `first_event` if there is none.
-  [[nodiscard]] Result<EventSequence> find_intact_tail() const;
   // Returns the events of each run of pages that are neither corrupt nor unreadable. The last range
   // ends with the file's last event, and is the only one that may be empty.
   [[nodiscard]] std::vector<SequenceRange> list_intact_ranges() const;

@@ -95,24 +95,22 @@ void collect_earlier_ranges(std::vector<ExportSource> sources, MatchExport& outp
   report_gap(summary.first_event);
 }
 
-// Opens the match's archive file in each of `directories`, and its renamed files.
+}  // namespace
+
 std::vector<ArchiveReader> open_archives(std::string_view match_id,
                                          std::span<const FileSystem* const> directories,
                                          std::vector<std::string>& corruptions) {
   std::vector<ArchiveReader> archives;
   for (const FileSystem* files : directories) {
-    std::vector names{make_archive_name(match_id)};
-    if (const Result<std::vector<SideFile>> side_files = list_renamed_files(*files);
-        side_files.is_ok()) {
-      for (const SideFile& file : *side_files) {
-        if (file.match_id == match_id) {
-          names.push_back(file.name);
-        }
-      }
-    } else {
-      corruptions.push_back(side_files.get_status().get_message());
+    const Result<std::vector<ArchiveName>> names = list_archives(*files);
+    if (!names.is_ok()) {
+      corruptions.push_back(names.get_status().get_message());
+      continue;
     }
-    for (const std::string& name : names) {
+    for (const auto& [name, file_match_id, is_renamed] : *names) {
+      if (file_match_id != match_id) {
+        continue;
+      }
       Result<ArchiveReader> archive = ArchiveReader::open(*files, name);
       if (!archive.is_ok() && archive.get_status().get_code() != StatusCode::kNotFound) {
         corruptions.push_back(archive.get_status().get_message());
@@ -125,8 +123,6 @@ std::vector<ArchiveReader> open_archives(std::string_view match_id,
   }
   return archives;
 }
-
-}  // namespace
 
 ArchiveSummary summarize_log(const ReplicaLog& log) {
   const MatchSpec& spec = log.seed.spec;

@@ -23,6 +23,10 @@ Status export_frame(const Frame& frame, MatchExport& output);
 // Needs no game.
 Result<MatchExport> export_log(const ReplicaLog& log, const EventDrain& drain = {});
 
+// Opens those of the match's archive files that have an intact header.
+std::vector<ArchiveReader> open_archives(std::string_view match_id,
+                                         std::span<const FileSystem* const> directories,
+                                         std::vector<std::string>& corruptions);
 Result<MatchExport> export_archive(const ArchiveReader& archive);
 
 // Extends `output` by the earlier events of `older`. Returns false, and changes nothing, unless

@@ -3,6 +3,7 @@
 
 #include "journal/archive_store.h"
 #include "node/outbox/outbox_messages.h"
+#include "node/voting/published_record.h"
 #include "store/store.h"
 
 namespace tickwire {
@@ -15,7 +16,39 @@ struct CopySource {
 // What the files of one incarnation can contribute to its result.
 struct OutboxContent {
   std::vector<CopySource> sources;
+  std::string build;
   WallTime creation_time;
+  std::vector<std::string> errors;
+  bool has_io_error = false;  // A later attempt may find more.
 };
+
+// Verifies `files`, and rebuilds a damaged one from the journal if that has its log. Otherwise each
+// run of intact pages is a source, or the file is a lost one.
+OutboxContent read_outbox_content(ArchiveStore& store, std::span<const OutboxFile> files);
+// Returns the events of `source` from `first_event` on, in about `byte_count` bytes.
+Result<std::vector<UploadPage>> read_upload_pages(const FileSystem& files, const CopySource& source,
+                                                  EventSequence first_event,
+                                                  std::size_t byte_count);
+ReadArchivedHistoryRequest::Response read_history_batch(const FileSystem& files,
+                                                        std::span<const OutboxFile> outbox_files,
+                                                        const ReadArchivedHistoryRequest& request);
+
+// A file beside a match's outbox files. It keeps the final record once the voters are released.
+struct OutcomeFile {
+  PublishedRecord record;
+  WallTime confirmation_time;  // The start of the retention.
+  TICKWIRE_FIELDS(record, confirmation_time)
+};
+
+struct OutboxListing {
+  std::vector<OutboxFile> files;
+  std::vector<OutcomeFile> outcomes;  // Without the unreadable ones.
+};
+
+Result<OutboxListing> list_outbox(const FileSystem& files);
+Status write_outcome_file(ArchiveStore& store, const OutcomeFile& outcome);
+// Removes `outbox_files`, and then the outcome file of their `incarnation`.
+Status remove_outbox_files(FileSystem& files, Incarnation incarnation,
+                           std::span<const OutboxFile> outbox_files);
 
 }  // namespace tickwire

@@ -8,7 +8,7 @@
 namespace tickwire {
 
 // The limit of `byte_count` in a request for a match's older events.
-inline constexpr std::size_t kMaxHistoryBatchBytes = 65536;
+inline constexpr std::size_t kMaxHistoryBatchBytes = 32768;
 
 // To a match's primary. `holder` is a control plane whose outbox has a file of the match. The
 // response is true if the worker has the replica.

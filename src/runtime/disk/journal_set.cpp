@@ -58,9 +58,7 @@ Status search_directory(const std::filesystem::path& directory, int depth,
   const auto archives = list_archives(files);
   TICKWIRE_RETURN_IF_ERROR(segments);
   TICKWIRE_RETURN_IF_ERROR(archives);
-  const auto renamed_files = list_renamed_files(files);
-  TICKWIRE_RETURN_IF_ERROR(renamed_files);
-  if (!segments->empty() || !archives->empty() || !renamed_files->empty()) {
+  if (!segments->empty() || !archives->empty()) {
     found.insert(directory);
   }
   std::error_code error;
@@ -141,12 +139,12 @@ std::vector<TickRange> JournalSet::list_missing_ticks(const MatchJournal& journa
   }
   // An archive file outlives the log of the match's last replicas.
   Tick known_tick = journal.get_saved_tick();
-  for (const FileSystem* files : directories_) {
-    const auto archive = ArchiveReader::open(*files, make_archive_name(match_id_));
-    if (archive.is_ok() &&
-        archive->get_summary().identity == journal.get_newest_log().seed.spec.identity &&
-        archive->get_summary().position > journal.get_newest_log().get_position()) {
-      known_tick = std::max(known_tick, archive->get_summary().position.tick);
+  std::vector<std::string> corruptions;  // A replay does not need these files.
+  for (const ArchiveReader& archive : open_archives(match_id_, directories_, corruptions)) {
+    const ArchiveSummary& summary = archive.get_summary();
+    if (summary.identity == journal.get_newest_log().seed.spec.identity &&
+        summary.position > journal.get_newest_log().get_position()) {
+      known_tick = std::max(known_tick, summary.position.tick);
     }
   }
   add_gap(known_tick);
