@@ -157,10 +157,7 @@ std::vector<std::string> check_results(SimulatedCluster& cluster, const ClusterS
                  : status;
     };
     if (const Status status = poll_until_ok(cluster, compare); !status.is_ok()) {
-      failures.push_back(mark_known_issue(
-          status.get_code() == StatusCode::kNotFound ? explain_vanished_match(match.history, losses)
-                                                     : "",
-          fmt::format("the result of {}: {}", match_id, status.get_message())));
+      failures.push_back(fmt::format("the result of {}: {}", match_id, status.get_message()));
     }
   }
   return failures;
