@@ -93,10 +93,13 @@ void print_export(const MatchExport& output, const Schema* schema,
   }
   ranges.push_back(&output.events);
   if (prints_json) {
-    // `result` has the encoding that the API uses.
-    Json header = {{"result", JsonMapper::write(MatchResult{.result = summary.result})["result"]}};
+    Json header = JsonMapper::write(
+        MatchResult{.result = summary.result, .missing_event_count = missing_count});
+    for (const char* name : {"phase", "end_reason", "missing_nodes", "lost_nodes",
+                             "may_lack_events", "incarnation", "result_revision"}) {
+      header.erase(name);
+    }
     header.update({{"last_tick", summary.position.tick},
-                   {"missing_event_count", missing_count},
                    {"saved_tick", summary.saved_tick},
                    {"match_id", summary.match_id},
                    {"build", summary.build},
