@@ -1,7 +1,7 @@
 #include "node/replica/game_loader.h"
 
 #include "match/match_setup.h"
-#include "node/control/placement.h"
+#include "node/services/control.h"
 
 namespace tickwire {
 

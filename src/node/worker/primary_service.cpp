@@ -20,7 +20,9 @@ MatchStatus get_match_status(const HostedMatch& match, const MatchRunner& runner
   for (const ReplicaEndpoint& standby : replica.list_promotable_standbys()) {
     ready_standby_nodes.push_back(standby.worker.node);
   }
-  return {summarize_match(match.get_spec().match_id, replica.get_config()),
+  MatchSummary summary = summarize_match(match.get_spec().match_id, replica.get_config());
+  summary.desired_voter_count = static_cast<std::size_t>(replica.get_desired_voter_count());
+  return {std::move(summary),
           MatchProgress{.replicated_tick = replica.get_replicated_tick(),
                         .saved_tick = replica.get_saved_tick(),
                         .player_count = seats.count_players(),
