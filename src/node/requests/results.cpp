@@ -69,7 +69,7 @@ Result<EventPage> make_event_page(const ReadEventsRequest& request, StoredEvents
         R"(result_revision ({}) is not that of match "{}" ({}); read the result again)",
         *request.result_revision, request.match_id, row.result_revision);
   }
-  for (const EventRange& gap : result.missing_events) {
+  for (const SequenceInterval& gap : result.missing_events) {
     if (gap.first <= request.first_sequence && request.first_sequence < gap.end) {
       return make_error(StatusCode::kUnavailable,
                         R"(no node has uploaded events {} to {} of match "{}")", gap.first,
