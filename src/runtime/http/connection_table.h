@@ -2,8 +2,11 @@
 #pragma once
 
 #include <array>
-#include <list>
+#include <map>
+#include <set>
 #include <unordered_map>
+
+#include "common/datagram_sink.h"
 
 namespace tickwire {
 
@@ -13,17 +16,32 @@ class ConnectionTable {
  public:
   static constexpr unsigned kMaxWaitingCount = 1024;  // Of each kind.
 
-  // Makes `socket` the newest of its kind. Above kMaxWaitingCount, shuts the oldest down, which its
-  // owner then sees as an error and closes.
-  void add_connection(int socket, bool is_authenticated);
+  // Makes `socket` the newest of its kind. Above kMaxWaitingCount, shuts down the oldest one of the
+  // source that has the most, which its owner then sees as an error and closes.
+  void add_connection(int socket, const IpAddress& source, bool is_authenticated);
   // Call it before `socket` is closed. Ignores an unknown one.
   void remove_connection(int socket);
 
  private:
-  using Queue = std::list<int>;
+  using Sockets = std::map<std::uint64_t, int>;  // By their sequence.
+  // The negated count of a source's connections, and the sequence and socket of its oldest.
+  using EvictionKey = std::tuple<std::ptrdiff_t, std::uint64_t, int>;
+  struct Pool {
+    std::map<IpAddress, Sockets> sockets_by_source;
+    std::set<EvictionKey> eviction_order;
+    std::size_t connection_count = 0;
+  };
+  struct Position {
+    Pool* pool = nullptr;
+    IpAddress source{};
+    std::uint64_t sequence = 0;
+  };
 
-  std::array<Queue, 2> queues_;
-  std::unordered_map<int, std::pair<Queue*, Queue::iterator>> positions_;
+  [[nodiscard]] static EvictionKey make_eviction_key(const Sockets& sockets);
+
+  std::array<Pool, 2> pools_;
+  std::unordered_map<int, Position> positions_;
+  std::uint64_t last_sequence_ = 0;
 };
 
 }  // namespace tickwire

@@ -1,6 +1,7 @@
 #include "runtime/http/http_server.h"
 
 #include <fcntl.h>
+#include <gnutls/gnutls.h>
 #include <microhttpd.h>
 
 #include <algorithm>
@@ -21,6 +22,9 @@ namespace {
 // The waiting connections of both kinds, plus as many whose request is being handled.
 constexpr unsigned kMaxConnectionCount = 3 * ConnectionTable::kMaxWaitingCount;
 constexpr unsigned kIdleTimeoutSeconds = 30;
+// A proxy fails the request for which it reuses a connection that the server is closing, so the
+// proxy's idle timeout must expire first.
+constexpr unsigned kAuthenticatedIdleTimeoutSeconds = 650;
 // A chunked body that continues past this size closes the connection without a response.
 constexpr std::size_t kMaxDiscardedBodyBytes = 16 * kMaxRequestBodyBytes;
 
@@ -31,6 +35,38 @@ std::string get_header(MHD_Connection* connection, const char* name) {
 
 int get_socket(MHD_Connection* connection) {
   return MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
+}
+
+IpAddress get_source_ip(MHD_Connection* connection) {
+  const sockaddr* const source =
+      MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CLIENT_ADDRESS)->client_addr;
+  SocketAddress address;
+  std::memcpy(&address.ipv6, source,
+              source->sa_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
+  return address.to_address().ip;
+}
+
+using TlsCredentials = std::shared_ptr<gnutls_certificate_credentials_st>;
+
+Result<TlsCredentials> load_credentials(TlsIdentity tls) {
+  const auto to_datum = [](std::string& text) {
+    return gnutls_datum_t{reinterpret_cast<unsigned char*>(text.data()),
+                          static_cast<unsigned>(text.size())};
+  };
+  gnutls_certificate_credentials_t allocated = nullptr;
+  check(gnutls_certificate_allocate_credentials(&allocated) == 0,
+        "cannot allocate TLS credentials");
+  TlsCredentials credentials(allocated, gnutls_certificate_free_credentials);
+  const gnutls_datum_t certificate = to_datum(tls.certificate);
+  const gnutls_datum_t key = to_datum(tls.key);
+  if (const int error =
+          gnutls_certificate_set_x509_key_mem(allocated, &certificate, &key, GNUTLS_X509_FMT_PEM);
+      error < 0) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "the API's certificate and key are not a matching pair in PEM format: {}",
+                      gnutls_strerror(error));
+  }
+  return credentials;
 }
 
 // Replaces an encoded NUL, at which the JSON parser would stop reading a number.
@@ -129,7 +165,9 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
     auto& dispatcher = *static_cast<Dispatcher*>(self);
     const std::scoped_lock lock(dispatcher.mutex_);
     if (code == MHD_CONNECTION_NOTIFY_STARTED) {
-      dispatcher.connections_.add_connection(get_socket(connection), /*is_authenticated=*/false);
+      dispatcher.connections_.add_connection(get_socket(connection), get_source_ip(connection),
+                                             /*is_authenticated=*/false);
+      dispatcher.select_credentials(connection);
       dispatcher.acceptor_.handle_connection_start(
           MHD_get_connection_info(connection, MHD_CONNECTION_INFO_DAEMON)->daemon,
           get_socket(connection));
@@ -137,6 +175,11 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
       dispatcher.acceptor_.handle_connection_close();
       dispatcher.connections_.remove_connection(get_socket(connection));
     }
+  }
+
+  void add_credentials(TlsCredentials credentials) {
+    const std::scoped_lock lock(mutex_);
+    renewed_credentials_.push_back(std::move(credentials));
   }
 
   // The library cannot stop while a connection is suspended.
@@ -160,6 +203,16 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
     bool is_suspended = false;
     std::optional<HttpResponse> response;
   };
+
+  // Runs before the connection's handshake.
+  void select_credentials(MHD_Connection* connection) const {
+    const MHD_ConnectionInfo* const info =
+        MHD_get_connection_info(connection, MHD_CONNECTION_INFO_GNUTLS_SESSION);
+    if (info != nullptr && !renewed_credentials_.empty()) {
+      gnutls_credentials_set(static_cast<gnutls_session_t>(info->tls_session),
+                             GNUTLS_CRD_CERTIFICATE, renewed_credentials_.back().get());
+    }
+  }
 
   Exchange* add_exchange(MHD_Connection* connection, HttpRequest request) {
     const std::scoped_lock lock(mutex_);
@@ -199,7 +252,11 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
   }
 
   MHD_Result send_response(Exchange& exchange) {
-    connections_.add_connection(get_socket(exchange.connection),
+    if (exchange.response->is_authenticated) {
+      MHD_set_connection_option(exchange.connection, MHD_CONNECTION_OPTION_TIMEOUT,
+                                kAuthenticatedIdleTimeoutSeconds);
+    }
+    connections_.add_connection(get_socket(exchange.connection), get_source_ip(exchange.connection),
                                 exchange.response->is_authenticated);
     return queue_response(exchange.connection, *exchange.response);
   }
@@ -220,6 +277,8 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
   std::condition_variable exchange_completed_;
   std::map<std::uint64_t, Exchange> exchanges_;
   ConnectionTable connections_;
+  // The newest last. Open connections may still refer to the others.
+  std::vector<TlsCredentials> renewed_credentials_;
   std::uint64_t last_exchange_id_ = 0;
   bool is_stopping_ = false;
 };
@@ -243,62 +302,51 @@ Result<std::unique_ptr<HttpServer>> HttpServer::bind(HttpServerOptions options) 
   return server;
 }
 
-HttpServer::~HttpServer() { stop_daemon(); }
-
-Status HttpServer::start(HttpHandler handler) {
-  // During `replace_certificate`, two daemons have a thread each.
-  handler_ = [handler = std::move(handler), mutex = std::make_shared<std::mutex>()](
-                 const HttpRequest& request, HttpResponder responder) {
-    const std::scoped_lock lock(*mutex);
-    handler(request, std::move(responder));
-  };
-  return start_daemon(options_.tls);
+HttpServer::~HttpServer() {
+  if (daemon_ != nullptr) {
+    dispatcher_->answer_pending_requests();
+    MHD_stop_daemon(daemon_);
+  }
 }
 
 Status HttpServer::replace_certificate(const TlsIdentity& tls) {
   if (tls == options_.tls) {
     return {};
   }
-  TICKWIRE_RETURN_IF_ERROR(start_daemon(tls));
+  Result<TlsCredentials> credentials = load_credentials(tls);
+  TICKWIRE_RETURN_IF_ERROR(credentials);
+  if (options_.tls == TlsIdentity()) {
+    return {StatusCode::kFailedPrecondition, "enabling TLS for the API needs a restart"};
+  }
+  dispatcher_->add_credentials(*std::move(credentials));
   options_.tls = tls;
   return {};
 }
 
-Status HttpServer::start_daemon(const TlsIdentity& tls) {
-  auto dispatcher =
-      std::make_shared<Dispatcher>(options_.shutdown_response, handler_, listener_.get());
+Status HttpServer::start(HttpHandler handler) {
+  const TlsIdentity& tls = options_.tls;
   const bool uses_tls = tls != TlsIdentity();
+  if (uses_tls) {
+    TICKWIRE_RETURN_IF_ERROR(load_credentials(tls));
+  }
+  dispatcher_ =
+      std::make_shared<Dispatcher>(options_.shutdown_response, std::move(handler), listener_.get());
   // The library closes the descriptor that it gets. Without TLS, the option list ends early.
   // Not epoll: with it, version 0.9.75 sleeps on a batch of exactly 128 events, and spins during a
   // TLS handshake.
-  MHD_Daemon* const daemon = MHD_start_daemon(
+  daemon_ = MHD_start_daemon(
       MHD_USE_POLL_INTERNAL_THREAD | MHD_ALLOW_SUSPEND_RESUME | (uses_tls ? MHD_USE_TLS : 0), 0,
-      nullptr, nullptr, Dispatcher::handle_access, dispatcher.get(),                   //
+      nullptr, nullptr, Dispatcher::handle_access, dispatcher_.get(),                  //
       MHD_OPTION_LISTEN_SOCKET, fcntl(listener_.get(), F_DUPFD_CLOEXEC, 0),            //
-      MHD_OPTION_NOTIFY_COMPLETED, Dispatcher::handle_completion, dispatcher.get(),    //
-      MHD_OPTION_NOTIFY_CONNECTION, Dispatcher::handle_connection, dispatcher.get(),   //
+      MHD_OPTION_NOTIFY_COMPLETED, Dispatcher::handle_completion, dispatcher_.get(),   //
+      MHD_OPTION_NOTIFY_CONNECTION, Dispatcher::handle_connection, dispatcher_.get(),  //
       MHD_OPTION_UNESCAPE_CALLBACK, keep_url_encoded, nullptr,                         //
       MHD_OPTION_CONNECTION_LIMIT, kMaxConnectionCount,                                //
       MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds,                              //
       uses_tls ? MHD_OPTION_HTTPS_MEM_CERT : MHD_OPTION_END, tls.certificate.c_str(),  //
       MHD_OPTION_HTTPS_MEM_KEY, tls.key.c_str(),                                       //
       MHD_OPTION_HTTPS_PRIORITIES, "NORMAL:-VERS-ALL:+VERS-TLS1.3:+VERS-TLS1.2", MHD_OPTION_END);
-  if (daemon != nullptr) {
-    stop_daemon();
-    daemon_ = daemon;
-    dispatcher_ = std::move(dispatcher);
-    return {};
-  }
-  return uses_tls ? Status(StatusCode::kInvalidArgument,
-                           "the API's certificate and key are not a matching pair in PEM format")
-                  : make_system_error("cannot start the HTTP server");
-}
-
-void HttpServer::stop_daemon() {
-  if (daemon_ != nullptr) {
-    dispatcher_->answer_pending_requests();
-    MHD_stop_daemon(std::exchange(daemon_, nullptr));
-  }
+  return daemon_ != nullptr ? Status() : make_system_error("cannot start the HTTP server");
 }
 
 }  // namespace tickwire

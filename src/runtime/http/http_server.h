@@ -59,20 +59,16 @@ class HttpServer {
   ~HttpServer();
 
   Status start(HttpHandler handler);
-  // If `tls` is new, closes the open connections and serves later ones with it. An error changes
-  // nothing.
+  // Serves later connections with `tls`, and closes none. An error changes nothing. Requires a
+  // successful `start`.
   Status replace_certificate(const TlsIdentity& tls);
   [[nodiscard]] const Address& get_address() const { return options_.bind_address; }
 
  private:
   class Dispatcher;
   HttpServer() = default;
-  // Stops the previous daemon once the new one runs.
-  Status start_daemon(const TlsIdentity& tls);
-  void stop_daemon();
 
   HttpServerOptions options_;
-  HttpHandler handler_;
   FileDescriptor listener_;
   std::shared_ptr<Dispatcher> dispatcher_;
   MHD_Daemon* daemon_ = nullptr;
