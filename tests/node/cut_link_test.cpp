@@ -1,6 +1,5 @@
 // Backend requests at a node that reaches the store, but not every member of a healthy match.
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -98,28 +97,26 @@ TEST_F(DistantReplicasTest, TokensAreIssuedDuringAStoreOutage) {
   }
 }
 
-using CutLinkKnownIssueTest = CutLinkTest;
-
-TEST_F(CutLinkKnownIssueTest, NodeWithoutTheStoreAndThePrimaryReadsEvents) {
+TEST_F(CutLinkTest, NodeWithoutTheStoreAndThePrimaryReadsEvents) {
   SimulatedNode& node = cluster->get_node(node_index);
   node.kill();
   node.restart();  // Empties its cache of records.
   cluster->run_for(5s);
   cut_link(match.primary);
   node.set_conditions({.blocks_store = true});
-  expect_known_failure([&] { EXPECT_TRUE(get_error(ReadEventsRequest{"m"}, node_index).is_ok()); });
+  EXPECT_TRUE(get_error(ReadEventsRequest{"m"}, node_index).is_ok());
 }
 
-TEST_F(CutLinkKnownIssueTest, NodeThatReachesNoMemberIssuesAToken) {
+TEST_F(CutLinkTest, NodeThatReachesNoMemberIssuesAToken) {
   for (const ReplicaEndpoint& member :
        {match.primary, match.standbys.at(0), match.standbys.at(1)}) {
     cut_link(member);
   }
   const Status status = get_error(IssueTokenRequest{"m", "other"}, node_index);
-  expect_known_failure([&] { EXPECT_TRUE(status.is_ok()); });
+  EXPECT_TRUE(status.is_ok());
 }
 
-TEST_F(CutLinkKnownIssueTest, NodeThatReachesNoCopyServesTheResult) {
+TEST_F(CutLinkTest, NodeThatReachesNoCopyServesTheResult) {
   call<AppliedTick>(EndMatchRequest{"m"});
   cluster->run_for(1s);
   for (const ReplicaEndpoint& member :
@@ -133,7 +130,7 @@ TEST_F(CutLinkKnownIssueTest, NodeThatReachesNoCopyServesTheResult) {
   }
   const StatusCode code = get_error(GetResultRequest{"m"}, node_index).get_code();
   ASSERT_THAT(code, testing::AnyOf(StatusCode::kOk, StatusCode::kUnavailable));
-  expect_known_failure([&] { EXPECT_EQ(code, StatusCode::kOk); });
+  EXPECT_EQ(code, StatusCode::kOk);
 }
 
 }  // namespace

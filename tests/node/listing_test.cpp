@@ -1,3 +1,5 @@
+#include <set>
+
 #include "node/cluster_fixture.h"
 
 namespace tickwire::test {
@@ -5,34 +7,35 @@ namespace {
 
 class ListingTest : public ClusterTest {
  protected:
-  static constexpr Duration kBackgroundTaskCost = 150ms;
-
   // Stores 100 copies of a finished match's record.
   void SetUp() override {
-    start_cluster({.costs = {.background_task = kBackgroundTaskCost}});
+    start_cluster();
     create_match("m");
     call<AppliedTick>(EndMatchRequest{"m"});
     cluster->run_for(2s);
     MemoryStore& store = cluster->get_store().get_data();
-    const std::string record = store.execute({.key = get_match_key("m")}).entries.at(0).value;
+    const StoredMatch row = store.execute(StoreGetMatch{"m"})->match.value();
     for (int index = 100; index < 200; ++index) {
-      store.execute(
-          {StoreRequest::Kind::kCompareAndSwap, get_match_key(std::to_string(index)), record});
+      ASSERT_TRUE(store.execute(StoreRegisterMatch{std::to_string(index), row.revision, row.record})
+                      .is_ok());
     }
-  }
-
-  Duration measure_listing(std::size_t limit) {
-    const TimePoint start_time = cluster->get_time();
-    const auto page = call<MatchPage>(ListMatchesRequest{"", limit});
-    EXPECT_EQ(page.matches.size(), limit);
-    EXPECT_TRUE(page.has_more);
-    return cluster->get_time() - start_time;
   }
 };
 
-TEST_F(ListingTest, OnlyALongPageIsParsedByABackgroundTask) {
-  EXPECT_LT(measure_listing(10), kBackgroundTaskCost);
-  EXPECT_GE(measure_listing(100), kBackgroundTaskCost);
+TEST_F(ClusterTest, WorkerPagesMayEndWithinANode) {
+  start_cluster({.cluster = {.node_count = 3, .threads_per_node = 4}});
+  cluster->run_for(1s);
+  std::vector<std::size_t> page_sizes;
+  std::set<WorkerId> ids;
+  for (WorkerPage page; page_sizes.empty() || !page.next_cursor.empty();) {
+    page = call<WorkerPage>(ListWorkersRequest{page.next_cursor, 5});
+    page_sizes.push_back(page.workers.size());
+    for (const WorkerStatus& worker : page.workers) {
+      ids.insert(worker.endpoint.id);
+    }
+  }
+  EXPECT_THAT(page_sizes, testing::ElementsAre(5, 5, 2));
+  EXPECT_EQ(ids.size(), 12U);
 }
 
 TEST_F(ListingTest, ConcurrentLongPagesAreAllAnswered) {

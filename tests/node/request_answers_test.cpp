@@ -142,8 +142,9 @@ TEST_F(RequestAnswersTest, DeposedPrimaryIssuesNoTokenAfterTheEnd) {
 TEST_F(RequestAnswersTest, LargeFleetLooksForLostMatchesSoonAfterItsStart) {
   start_cluster({.cluster = {.node_count = 50, .threads_per_node = 4}});
   bool has_swept = false;
-  cluster->get_store().set_observer(
-      [&](const StoreRequest& request) { has_swept |= request.key == "sweep_cursor"; });
+  cluster->get_store().set_observer([&](const StoreRequest& request) {
+    has_swept |= std::holds_alternative<StoreListStaleMatches>(request);
+  });
   for (int index = 0; index < cluster->get_node_count(); ++index) {
     cluster->get_node(index).lose_power();
     cluster->get_node(index).restart();
