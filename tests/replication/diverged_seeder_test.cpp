@@ -21,7 +21,7 @@ TEST(DivergedSeederTest, PrimaryThatDivergesInFetchedFramesDoesNotSeedItsSpare) 
   ASSERT_TRUE(match.wait_for_event(kReconfigurationStarted));
 
   // The spare finishes its load before the handover commits.
-  match.min_store_delay = 50ms;
+  match.vote_delay = 50ms;
   winner.is_simulating = winner.diverges = true;
   ASSERT_TRUE(match.wait_for_event(kPrimaryChanged)) << match.describe_state();
   EXPECT_TRUE(match.wait_until_steady(2s));

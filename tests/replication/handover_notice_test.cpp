@@ -10,8 +10,10 @@ TEST(HandoverNoticeTest, LostNoticesCauseNoTakeover) {
     RunningMatch match({.standby_count = 1});
     match.run_for(1s);
     const ReplicaId successor_id = match.config.standbys[0].id;
-    // Its own reads of the record must not tell the successor.
-    match.machines[match.get_standby_machine(0)].can_reach_store = false;
+    // No voter may tell the successor.
+    match.voter_message_hook = [&](const VoterMessage& message) {
+      return message.receiver != successor_id || !message.config;
+    };
     int loss_count = 0;
     match.message_hook = [&](const ReplicaCluster::Host&, const ReplicaEndpoint&, Bytes& bytes) {
       replication::ReplicaMessage message;

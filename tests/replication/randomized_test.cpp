@@ -37,9 +37,12 @@ ReplicaClusterOptions draw_options(std::uint64_t seed) {
           .large_frame_probability = draw_element(random, std::array{0.0, 0.02})};
 }
 
-// Mostly a member, since a fault elsewhere has little effect.
+// Mostly a voter, since a fault elsewhere has little effect.
 int draw_machine(ReplicaCluster& cluster) {
   const MatchConfig& config = cluster.config;
+  if (!config.witnesses.empty() && cluster.random.draw_bool(0.25)) {
+    return cluster.get_witness_machine(cluster.random.draw_bits() % config.witnesses.size());
+  }
   const std::size_t index = cluster.random.draw_int(0, 4);
   if (index < config.standbys.size()) {
     return cluster.get_standby_machine(index);
@@ -80,7 +83,7 @@ void inject_machine_fault(ReplicaCluster& cluster, bool may_kill, Duration durat
       set_until_undone(machine.can_receive, false, true);
       break;
     case 6:
-      set_until_undone(machine.can_reach_store, false, true);
+      set_until_undone(machine.can_reach_voters, false, true);
       break;
     case 7:
       set_until_undone(machine.unreachable_machines, std::set{draw_machine(cluster)},
@@ -106,8 +109,8 @@ Duration draw_fault_duration(Random& random) {
 void inject_fault(ReplicaCluster& cluster, bool may_kill) {
   const Duration duration = draw_fault_duration(cluster.random);
   if (cluster.random.draw_bool(0.1)) {
-    cluster.is_store_up = false;
-    cluster.schedule(duration, [&cluster] { cluster.is_store_up = true; });
+    cluster.can_vote = false;
+    cluster.schedule(duration, [&cluster] { cluster.can_vote = true; });
   } else {
     inject_machine_fault(cluster, may_kill, duration);
   }
@@ -116,26 +119,12 @@ void inject_fault(ReplicaCluster& cluster, bool may_kill) {
   }
 }
 
-void delete_running_record(ReplicaCluster& cluster) {
-  const StoreResponse records =
-      cluster.store.execute({.kind = StoreRequest::Kind::kList,
-                             .key = std::string(kMatchKeyPrefix),
-                             .range_end = std::string(kMatchKeyRangeEnd)});
-  if (cluster.config.phase == MatchPhase::kRunning && !records.entries.empty()) {
-    cluster.store.execute(make_delete_request(records.entries.front()));
-  }
-}
-
 // Faults at random times, and in the middle of takeovers, reconfigurations and handovers.
-void run_overlapping_faults(ReplicaCluster& cluster, bool may_kill, bool deletes_record = false) {
-  cluster.store_timeout_probability = draw_element(cluster.random, std::array{0.0, 0.1, 0.5});
+void run_overlapping_faults(ReplicaCluster& cluster, bool may_kill) {
+  cluster.late_vote_probability = draw_element(cluster.random, std::array{0.0, 0.1, 0.5});
   cluster.event_hook = [&](ReplicaEventKind /*kind*/) {
     if (cluster.random.draw_bool(0.2)) {
       inject_fault(cluster, may_kill);
-    }
-    if (deletes_record && cluster.random.draw_bool(0.2)) {
-      cluster.schedule(from_seconds(cluster.random.draw_real(0, 0.02)),
-                       [&cluster] { delete_running_record(cluster); });
     }
   };
   for (int count = 0; count < 10; ++count) {
@@ -143,8 +132,17 @@ void run_overlapping_faults(ReplicaCluster& cluster, bool may_kill, bool deletes
     inject_fault(cluster, may_kill);
   }
   cluster.event_hook = [](ReplicaEventKind /*kind*/) {};
-  cluster.store_timeout_probability = 0;
+  cluster.late_vote_probability = 0;
   cluster.run_for(3s);
+}
+
+// True if too few of the newest record's voters exist to decide another.
+bool has_lost_quorum(const ReplicaCluster& cluster) {
+  const MatchConfig& config = cluster.config;
+  const std::size_t count = std::ranges::count_if(
+      cluster.voters, [&](const auto& entry) { return config.find_voter(entry.first) != nullptr; });
+  return config.term != 0 && !config.is_majority(count) &&
+         (count != 1 || config.count_voters() != 2);
 }
 
 TEST(RandomizedReplicationTest, MatchSurvivesOverlappingFaultsThatDestroyNoReplica) {
@@ -169,6 +167,12 @@ TEST(RandomizedReplicationTest, MatchRecoversOrFinishesAndLeaksNoReplicaUnderAny
     }
     cluster.create_match();
     run_overlapping_faults(cluster, true);
+    if (has_lost_quorum(cluster)) {
+      ASSERT_TRUE(cluster.run_until(
+          [&] { return cluster.recover_outcome(1) != MatchPhase::kUnresolved; }, 1s))
+          << cluster.describe_state();
+      cluster.run_for(60s);  // For spares, which no record lists.
+    }
     ASSERT_TRUE(
         cluster.run_until([&] { return cluster.is_steady() || cluster.hosts.empty(); }, 15s))
         << cluster.describe_state();
@@ -178,20 +182,29 @@ TEST(RandomizedReplicationTest, MatchRecoversOrFinishesAndLeaksNoReplicaUnderAny
   }
 }
 
-TEST(RandomizedReplicationTest, InvariantsHoldWhileTheRecordIsDeletedAgainAndAgain) {
+// Recovery must be safe even if it starts while the match has a quorum and is about to end.
+TEST(RandomizedReplicationTest, OutcomeRecoveryAtAnyTimeAgreesWithTheVoters) {
   const auto [first_seed, seed_count] = get_seed_range();
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    ReplicaCluster cluster(draw_options(seed));
+    ReplicaClusterOptions options = draw_options(seed);
+    options.machine_count = 2 + static_cast<int>(seed % 7);
+    options.zone_count = 1 + static_cast<int>(seed % 3);
+    ReplicaCluster cluster(options);
     cluster.create_match();
-    run_overlapping_faults(cluster, seed % 2 == 0, /*deletes_record=*/true);
-    // As a worker does from time to time, which finds an abort by a former member.
-    cluster.run_for(3s);
-    for (const auto& [id, host] : cluster.hosts) {
-      host->replica.refresh_record(cluster.now);
-    }
-    ASSERT_TRUE(
-        cluster.run_until([&] { return cluster.is_steady() || cluster.hosts.empty(); }, 15s))
+    ASSERT_TRUE(cluster.run_until([&] { return !cluster.released.empty(); }, 3s))
         << cluster.describe_state();
+    const Duration end_delay = from_seconds(cluster.random.draw_real(0, 4));
+    cluster.schedule(end_delay, [&] { cluster.final_tick = cluster.released.size() + 1; });
+    cluster.schedule(end_delay + from_seconds(cluster.random.draw_real(0, 0.2)),
+                     [&] { cluster.recover_outcome(1); });
+    run_overlapping_faults(cluster, seed % 2 == 0);
+    cluster.run_for(2s);
+    for (Revision revision = 1; revision < std::max<Revision>(cluster.records.size(), 2);
+         ++revision) {
+      ASSERT_TRUE(cluster.run_until(
+          [&] { return cluster.recover_outcome(revision) != MatchPhase::kUnresolved; }, 3s))
+          << cluster.describe_state();
+    }
   }
 }
 

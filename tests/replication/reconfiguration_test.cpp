@@ -73,7 +73,9 @@ TEST(ReconfigurationTest, OnlyStandbyIsReplacedWhileTheMatchStalls) {
 
 TEST(ReconfigurationTest, StandbyThatAPendingProposalRemovesReleasesNothingByItself) {
   RunningMatch match({.machine_count = 3});
-  match.is_store_up = false;
+  match.voter_message_hook = [](const VoterMessage& message) {
+    return !std::holds_alternative<AcceptedReply>(message.body);
+  };
   match.pause_machine(1, 300ms);
   match.run_for(400ms);
   ASSERT_EQ(match.count_events(kReconfigurationStarted), 1);
@@ -88,7 +90,7 @@ TEST(ReconfigurationTest, StandbyThatAPendingProposalRemovesReleasesNothingByIts
 TEST(ReconfigurationTest, StandbyThatFallsBehindTheLogLimitIsSeededAgain) {
   RunningMatch match({.machine_count = 3, .large_frame_probability = 1});
   const ReplicaId standby = match.config.standbys[0].id;
-  match.is_store_up = false;
+  match.can_vote = false;
   match.isolate_machine(match.get_standby_machine(0), true);
   match.run_for(4s);
   const std::size_t standby_tick = match.get_standby(0).history.size();
@@ -96,7 +98,7 @@ TEST(ReconfigurationTest, StandbyThatFallsBehindTheLogLimitIsSeededAgain) {
   match.run_for(1s);
   EXPECT_EQ(match.get_standby(0).history.size(), standby_tick);
 
-  match.is_store_up = true;
+  match.can_vote = true;
   match.run_for(300ms);
   EXPECT_TRUE(match.wait_until_steady(2s));
   EXPECT_EQ(match.find_host(standby), nullptr);
@@ -158,7 +160,7 @@ TEST(DivergenceTest, DivergedStandbyIsReportedAndReplaced) {
 TEST(DivergenceTest, DivergedStandbyServesItsFramesButIsNotPromoted) {
   RunningMatch match;
   const ReplicaId healthy_standby = match.config.standbys[1].id;
-  match.machines[0].can_reach_store = false;
+  match.machines[0].can_reach_voters = false;
   match.get_standby(0).diverges = true;
   match.machines[0].unreachable_machines = {match.get_standby_machine(1)};
   match.run_for(50ms);
@@ -170,13 +172,13 @@ TEST(DivergenceTest, DivergedStandbyServesItsFramesButIsNotPromoted) {
 
 TEST(DivergenceTest, MatchWithOnlyDivergedStandbysRaisesTheAlarmAndAbortsWithItsPrimary) {
   RunningMatch match;
-  match.machines[0].can_reach_store = false;
+  match.machines[0].can_reach_voters = false;
   match.get_standby(0).diverges = match.get_standby(1).diverges = true;
   match.run_for(50ms);
   EXPECT_EQ(match.count_events(kNoPromotableStandby), 1);
   EXPECT_FALSE(match.get_primary().replica.has_promotable_standby());
   match.restart_machine(0);
-  match.machines[0].can_reach_store = true;
+  match.machines[0].can_reach_voters = true;
   match.run_for(1s);
   EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
   EXPECT_EQ(match.count_events(kPrimaryChanged), 0);
@@ -228,11 +230,11 @@ TEST(HandoverTest, RequestExchangesThePrimaryWithTheNamedStandby) {
 
 TEST(HandoverTest, RequestExpiresAtItsDeadline) {
   RunningMatch match;
-  match.is_store_up = false;
+  match.can_vote = false;
   match.run_for(100ms);
   match.request_handover(match.config.standbys[0].id, 1s);
   match.run_for(1s);
-  match.is_store_up = true;
+  match.can_vote = true;
   EXPECT_FALSE(match.wait_for_event(kHandoverStarted, 3s));
   EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
 }
@@ -287,24 +289,23 @@ TEST(HandoverTest, LeavingPrimaryPrefersTheStandbyThatHasAllClients) {
   EXPECT_EQ(match.config.primary.id, successor);
 }
 
-TEST(HandoverTest, LeavingPrimaryWaitsALimitedTimeForClientsOrAQuickStore) {
-  for (const bool is_store_slow : {false, true}) {
+TEST(HandoverTest, LeavingPrimaryWaitsALimitedTimeForClientsOrAQuickQuorum) {
+  for (const bool is_quorum_slow : {false, true}) {
     RunningMatch match({.standby_count = 1});
-    match.get_standby(0).replica.set_missing_clients(!is_store_slow);
-    match.min_store_delay = is_store_slow ? 60ms : 1ms;
+    match.get_standby(0).replica.set_missing_clients(!is_quorum_slow);
+    match.vote_delay = is_quorum_slow ? 60ms : 0ms;
     match.run_for(20ms);
     match.set_leaving(0, true);
     EXPECT_FALSE(match.wait_for_event(kHandoverStarted, 650ms));
-    // Any later, an election of the store could keep the clients waiting for over 2 s.
     EXPECT_TRUE(match.wait_for_event(kHandoverStarted, 150ms));
     EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 150ms));
   }
 }
 
-TEST(HandoverTest, UnsavedEventsWaitForTheSuccessorsClientsButNotForAQuickStore) {
+TEST(HandoverTest, UnsavedEventsWaitForTheSuccessorsClientsButNotForAQuickQuorum) {
   RunningMatch match({.standby_count = 1});
   match.machines[0].fsync_time = 1h;
-  match.min_store_delay = 60ms;
+  match.vote_delay = 60ms;
   match.get_standby(0).replica.set_missing_clients(true);
   match.run_for(20ms);
   match.set_leaving(0, true);
@@ -325,13 +326,13 @@ TEST(HandoverTest, RequestedHandoverStartsOnlyOnceTheSuccessorHasAllClients) {
   EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 100ms));
 }
 
-TEST(HandoverTest, PrimaryKeepsTickingWhileTheStoreIsDown) {
+TEST(HandoverTest, PrimaryKeepsTickingWithoutAQuorum) {
   RunningMatch match;
-  match.is_store_up = false;
+  match.can_vote = false;
   match.set_leaving(0, true);
   match.run_for(3s);
   EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
-  match.is_store_up = true;
+  match.can_vote = true;
   EXPECT_TRUE(match.wait_for_event(kPrimaryChanged));
 }
 
@@ -339,7 +340,7 @@ TEST(HandoverTest, PrimaryDoesNotTickWhileItsProposalMayStillCommit) {
   RunningMatch match({.event_probability = 0});
   match.set_leaving(0, true);
   ASSERT_TRUE(match.wait_for_event(kHandoverStarted));
-  match.is_store_up = false;
+  match.can_vote = false;
   const std::size_t tick_count = match.get_primary().history.size();
   match.set_leaving(0, false);
   match.run_for(2s);

@@ -25,7 +25,7 @@ class DeposedPrimaryTest : public testing::Test {
     ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
     ASSERT_TRUE(match.run_until([&] { return match.config.standbys.size() == 2; }, 1s));
     match.run_for(50ms);
-    match.is_store_up = false;
+    match.can_vote = false;
     match.final_tick = match.released.size() + 5;
     ASSERT_TRUE(match.run_until([&] { return match.saved_tick == match.final_tick; }, 1s));
     ASSERT_GT(deposed.replica.get_last_tick(), deposed.replica.get_replicated_tick());
@@ -35,37 +35,10 @@ class DeposedPrimaryTest : public testing::Test {
   ReplicaCluster::Host& deposed = match.get_primary();
 };
 
-TEST_F(DeposedPrimaryTest, GetsOnlyTheCommittedRecordFromAReplicaThatHasFinishedWithoutOne) {
-  ReplicaCluster::Host& successor = match.get_primary();
-  const Revision revision = successor.replica.get_revision();
-  MatchConfig restored = match.config;
-  restored.phase = MatchPhase::kAborted;
-  restored.end_reason = kRestoredEndReason;
-  deliver_message(
-      successor, deposed.endpoint.worker,
-      {.sender = 1, .revision = revision + 1, .config = restored, .body = ConfigNotice{}});
-  ASSERT_EQ(successor.replica.get_config().phase, MatchPhase::kEnded);
-
-  std::optional<MatchConfig> sent_config;
-  match.isolate_machine(0, false);
-  match.message_hook = [&](const auto& /*sender*/, const auto& /*destination*/, Bytes& bytes) {
-    ReplicaMessage message;
-    EXPECT_TRUE(decode_message(bytes, message));
-    sent_config = message.config;
-    return false;
-  };
-  deliver_message(successor, deposed.endpoint.worker,
-                  {.sender = deposed.endpoint.id,
-                   .revision = deposed.replica.get_revision(),
-                   .body = StreamMessage{.term = 1}});
-  EXPECT_EQ(sent_config, match.config);
-}
-
 TEST_F(DeposedPrimaryTest, ReleasesNothingForAnEndedRecordThatDoesNotListIt) {
   const Tick replicated_tick = deposed.replica.get_replicated_tick();
   MatchConfig ended = match.config;
   ended.phase = MatchPhase::kEnded;
-  ended.end_reason = kLostRecordEndReason;
   deliver_message(deposed, match.config.primary.worker,
                   {.sender = match.config.primary.id,
                    .revision = match.get_primary().replica.get_revision(),
@@ -83,7 +56,7 @@ TEST(SharedMachineTest, TakeoverDoesNotListASpareBesideAStandbyThatReturns) {
   const int free_machine = 1 + 2 + 3 - candidate_machine - peer_machine;
   match.machines[free_machine].worker.machine = match.machines[peer_machine].worker.machine;
   match.isolate_machine(peer_machine, true);
-  match.machines[peer_machine].can_reach_store = false;
+  match.machines[peer_machine].can_reach_voters = false;
   match.run_for(40ms);
   match.crash_machine(0);
   const auto has_spare = [&] {
@@ -104,14 +77,16 @@ TEST(SharedMachineTest, TakeoverDoesNotListASpareBesideAStandbyThatReturns) {
 std::pair<Tick, Tick> compute_watermarks(const std::vector<std::string>& standby_machines) {
   ReplicaCluster cluster({});
   ReplicaCluster::Host host(cluster, 0);
-  ReplicaState state({.match_id = "m", .endpoint = {1, {.machine = "a"}}}, host, host, {},
+  ReplicaState state({.match_id = "m", .endpoint = {1, {.machine = "a"}}}, host, host.voter, {},
                      cluster.now);
-  state.config = {.standby_count = 2, .term = 1, .primary = state.options.endpoint};
+  state.config.standby_count = 2;
+  state.config.term = 1;
+  state.config.primary = state.options.endpoint;
   for (const std::string& machine : standby_machines) {
     state.config.standbys.push_back({2 + state.config.standbys.size(), {.machine = machine}});
   }
   state.log.append_frame({}, {.has_events = true});
-  FollowerSet followers(state, {});
+  FollowerSet followers(state);
   followers.apply_config(cluster.now);
   for (Follower& follower : followers) {
     follower.handle_ack({.term = 1, .last_tick = 1, .durable_tick = 1}, 0, cluster.now);

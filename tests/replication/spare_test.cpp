@@ -36,11 +36,22 @@ TEST(SpareTest, LoadThatKillsItsProcessWithoutANoticeCostsThreeNodes) {
   RunningMatch match({.machine_count = 10});
   match.options.game_load_time = 1s;
   match.kill_machine(match.get_standby_machine(0));
-  EXPECT_EQ(disturb_spares(match, 10s, [&](int machine) { match.kill_machine(machine); }), 3);
+  std::vector<int> killed_machines;
+  const auto kill_machine = [&](int machine) {
+    killed_machines.push_back(machine);
+    match.kill_machine(machine);
+  };
+  EXPECT_EQ(disturb_spares(match, 10s, kill_machine), 3);
   EXPECT_EQ(match.config.phase, MatchPhase::kRunning);
 
   match.kill_machine(match.get_standby_machine(0));
   match.run_for(11s);
+  // Only the restarts show that the processes have exited.
+  EXPECT_EQ(match.config.phase, MatchPhase::kRunning);
+  for (const int machine : killed_machines) {
+    match.restart_machine(machine);
+  }
+  match.run_for(200ms);
   EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
 }
 

@@ -7,13 +7,14 @@ namespace {
 
 using Host = ReplicaCluster::Host;
 
-TEST(CreationTest, KeyListsSeededStandbysOnOtherMachines) {
+TEST(CreationTest, FirstRecordListsSeededStandbysOnOtherMachines) {
   RunningMatch match;
   EXPECT_EQ(match.config.term, 1);
   EXPECT_EQ(match.get_primary_machine(), 0);
   EXPECT_EQ(match.get_standby(0).history, match.get_primary().history);
   EXPECT_EQ(match.get_standby(1).history, match.get_primary().history);
-  EXPECT_EQ(match.store_request_count, 1);
+  EXPECT_EQ(match.config.witnesses.size(), 2);
+  EXPECT_EQ(match.ballot_message_count, 0);
 }
 
 // Pitfall: two creates for one match id reach two nodes at once.
@@ -28,12 +29,13 @@ TEST(CreationTest, RacingCreatorsLeaveOneMatchAndNoOtherReplica) {
       1);
 }
 
-TEST(CreationTest, CreatorRecognisesItsOwnWriteAfterALostResponse) {
+TEST(CreationTest, CreatorWaitsForALateResponseToItsRegistration) {
   ReplicaCluster cluster({});
-  cluster.store_timeout_probability = 1;
+  cluster.registration_response_delay = 3s;
   cluster.create_match();
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.config.term == 1; }, 3s));
-  cluster.store_timeout_probability = 0;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.registered_record.has_value(); }, 1s));
+  cluster.run_for(2990ms);
+  EXPECT_TRUE(cluster.released.empty());
   cluster.run_for(300ms);
   EXPECT_TRUE(cluster.is_steady()) << cluster.describe_state();
   EXPECT_TRUE(cluster.discard_reasons.empty());
@@ -47,7 +49,7 @@ TEST(CreationTest, FullWorkersRefuseTheMatchAndItsFirstStandbyIsRemoved) {
   cluster.run_for(50ms);
   ASSERT_EQ(cluster.discard_reasons.size(), 2);
   EXPECT_EQ(cluster.discard_reasons[0].get_code(), StatusCode::kResourceExhausted);
-  EXPECT_EQ(cluster.store_request_count, 0);
+  EXPECT_FALSE(cluster.registered_record);
 }
 
 TEST(CreationTest, MatchStartsWithOneStandbyAndAddsTheOtherWhenAMachineReturns) {
@@ -69,26 +71,39 @@ TEST(CreationTest, MatchDoesNotStartWithoutAnyStandby) {
 }
 
 TEST(CreationTest, ReplicasOfACreatorThatDiedDiscardThemselves) {
-  for (const Duration lifetime : {1ms, 3ms, 30ms}) {
+  for (const Duration lifetime : {1ms, 3ms}) {
     ReplicaCluster cluster({});
-    cluster.is_store_up = false;
     cluster.create_match();
     cluster.run_for(lifetime);
     cluster.kill_machine(0);
-    cluster.is_store_up = true;
     EXPECT_FALSE(cluster.hosts.empty());
     cluster.run_for(11s);
     EXPECT_TRUE(cluster.hosts.empty()) << cluster.describe_state();
   }
 }
 
+TEST(CreationTest, StandbysContinueAMatchWhoseCreatorDiedDuringTheRegistration) {
+  for (const bool is_registered : {false, true}) {
+    ReplicaCluster cluster({});
+    cluster.can_register = is_registered;
+    cluster.registration_response_delay = 100ms;
+    cluster.create_match();
+    cluster.run_for(30ms);
+    ASSERT_EQ(cluster.registered_record.has_value(), is_registered);
+    cluster.kill_machine(0);
+    cluster.can_register = true;
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.is_steady()) << cluster.describe_state();
+  }
+}
+
 TEST(StreamingTest, TickCostsOneMessageEachWayPerStandbyAndNoTimeout) {
   RunningMatch match({.event_probability = 0});
-  match.message_count = match.timeout_count = match.store_request_count = 0;
+  match.message_count = match.timeout_count = match.voter_message_count = 0;
   match.run_for(1s);
   EXPECT_EQ(match.message_count, 60 * 4);
   EXPECT_EQ(match.timeout_count, 0);
-  EXPECT_EQ(match.store_request_count, 0);
+  EXPECT_LE(match.voter_message_count, 4 * 4);  // A query per witness every 250 ms, and its answer.
   EXPECT_GE(match.get_standby(0).hint_tick, match.released.size());
 }
 
@@ -105,6 +120,20 @@ TEST(StreamingTest, TickAllocatesNothingOnAnyReplica) {
     receiver.replica.handle_message(sender.endpoint.worker, last_messages[receiver.endpoint.id],
                                     match.now);
   };
+  std::vector<VoterMessage> voter_messages;
+  match.voter_message_hook = [&](const VoterMessage& message) {
+    voter_messages.push_back(message);
+    return false;
+  };
+  const auto deliver_voter_messages = [&] {
+    while (!voter_messages.empty()) {
+      const VoterMessage message = voter_messages.back();
+      voter_messages.pop_back();
+      match.voters.at(message.receiver)
+          ->voter.handle_message(match.voters.at(message.sender)->endpoint.worker, message,
+                                 match.now);
+    }
+  };
   const Bytes frame(1000);
   const auto run_ticks = [&] {
     for (int count = 0; count < 300; ++count) {
@@ -116,6 +145,7 @@ TEST(StreamingTest, TickAllocatesNothingOnAnyReplica) {
         standby->replica.set_durable_tick(primary.replica.get_last_tick(), match.now);
         deliver_message(*standby, primary);
       }
+      deliver_voter_messages();
     }
   };
   run_ticks();
@@ -217,7 +247,7 @@ TEST(WatermarkTest, TwoDisksAreNeededAndAnyTwoSuffice) {
 
 TEST(WatermarkTest, PrimaryWithoutAcknowledgementsReleasesNothingAndStopsTicking) {
   RunningMatch match;
-  match.is_store_up = false;
+  match.can_vote = false;
   match.run_for(5ms);
   match.isolate_machine(0, true);
   const std::size_t released_count = match.released.size();
@@ -229,7 +259,7 @@ TEST(WatermarkTest, PrimaryWithoutAcknowledgementsReleasesNothingAndStopsTicking
 
 TEST(WatermarkTest, PrimaryThatOnlyASpareAnswersStopsTickingAfterHalfASecond) {
   RunningMatch match({.standby_count = 1});
-  match.is_store_up = false;
+  match.can_vote = false;
   match.run_for(5ms);
   match.kill_machine(match.get_standby_machine(0));
   const std::size_t released_count = match.released.size();
@@ -284,7 +314,7 @@ TEST(EndTest, SuccessorEndsAMatchWhosePrimaryDiedAfterTheLastFrame) {
 
 TEST(EndTest, AbortStoresItsReasonAndFinishesEveryReplica) {
   RunningMatch match;
-  match.get_primary().replica.abort_match("the game threw", match.now);
+  match.get_primary().replica.abort_match(AbortCause::kGameError, "the game threw", match.now);
   EXPECT_FALSE(match.get_primary().replica.can_append_frame());
   match.run_for(20ms);
   EXPECT_EQ(match.config.phase, MatchPhase::kAborted);

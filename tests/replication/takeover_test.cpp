@@ -29,18 +29,6 @@ TEST(TakeoverTest, FirstStandbyLeadsSoonAfterTheTimeoutAndKeepsTheSchedule) {
   EXPECT_EQ(match.count_events(kStandbySetComplete), 1);
 }
 
-TEST(TakeoverTest, KeyIsReadBeforeTheTimeoutEnds) {
-  RunningMatch match;
-  match.run_for(5ms);
-  match.kill_machine(0);
-  match.store_request_count = 0;
-  ASSERT_TRUE(match.run_until([&] { return match.store_request_count > 0; }, 100ms));
-  match.run_for(20ms);
-  EXPECT_EQ(match.count_events(kTakeoverStarted), 0);
-  match.is_store_up = false;
-  EXPECT_TRUE(match.wait_for_event(kTakeoverStarted, 25ms));
-}
-
 TEST(TakeoverTest, LessLoadedStandbyLeadsWithoutADelay) {
   for (const std::size_t index : {0, 1}) {
     RunningMatch match;
@@ -87,7 +75,7 @@ TEST(TakeoverTest, ShorterLogLeadsWithTheFramesOfTheLongerOne) {
 TEST(TakeoverTest, LongerLogLeadsWithASeededSpareIfTheShorterOneDoesNotAct) {
   RunningMatch match;
   const ReplicaId longer_standby = match.config.standbys[0].id;
-  match.machines[match.get_standby_machine(1)].can_reach_store = false;
+  match.machines[match.get_standby_machine(1)].can_reach_voters = false;
   kill_primary_with_uneven_logs(match);
   ASSERT_TRUE(match.run_until([&] { return match.config.term == 2; }, 1s));
   EXPECT_EQ(match.config.primary.id, longer_standby);
@@ -103,11 +91,11 @@ TEST(TakeoverTest, LongerLogLeadsWithASeededSpareIfTheShorterOneDoesNotAct) {
 TEST(TakeoverTest, CandidateProceedsWithoutASpareAndItsDeathThenAbortsTheMatch) {
   RunningMatch match({.machine_count = 3});
   const int shorter_machine = match.get_standby_machine(1);
-  match.machines[shorter_machine].can_reach_store = false;
+  match.machines[shorter_machine].can_reach_voters = false;
   kill_primary_with_uneven_logs(match);
   ASSERT_TRUE(match.run_until([&] { return match.config.term == 2; }, 1s));
   match.restart_machine(match.get_primary_machine());
-  match.machines[shorter_machine].can_reach_store = true;
+  match.machines[shorter_machine].can_reach_voters = true;
   match.run_for(1s);
   EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
   EXPECT_EQ(match.config.term, 2);
@@ -118,9 +106,9 @@ TEST(TakeoverTest, OneOfTwoStandbysThatBothProposeWinsAndTheOtherFollows) {
   match.run_for(5ms);
   match.kill_machine(0);
   ASSERT_TRUE(match.wait_for_event(kTakeoverStarted));
-  match.is_store_up = false;
+  match.can_vote = false;
   match.run_for(700ms);
-  match.is_store_up = true;
+  match.can_vote = true;
   match.run_for(150ms);
   ASSERT_TRUE(match.wait_until_steady());
   EXPECT_EQ(match.config.term, 2);
@@ -136,10 +124,10 @@ TEST(TakeoverTest, SingleStandbySeedsASpareBeforeItLeads) {
 }
 
 // Pitfall: a primary that was stopped resumes after its successor was promoted.
-TEST(TakeoverTest, PausedPrimaryReleasesNothingAndDiscardsItselfWithoutTheStore) {
+TEST(TakeoverTest, PausedPrimaryReleasesNothingAndDiscardsItselfWithoutAQuorum) {
   RunningMatch match;
   const ReplicaId old_primary = match.config.primary.id;
-  match.machines[0].can_reach_store = false;
+  match.machines[0].can_reach_voters = false;
   match.pause_machine(0, 1s);
   match.run_for(1010ms);
   EXPECT_EQ(match.find_host(old_primary), nullptr);
@@ -147,11 +135,12 @@ TEST(TakeoverTest, PausedPrimaryReleasesNothingAndDiscardsItselfWithoutTheStore)
   EXPECT_TRUE(match.is_steady());
 }
 
-TEST(TakeoverTest, IsolatedPrimaryDiscardsItselfOnceItReachesOnlyTheStore) {
+TEST(TakeoverTest, IsolatedPrimaryDiscardsItselfOnceItReachesOnlyAWitness) {
   RunningMatch match;
   match.isolate_machine(0, true);
   match.run_for(3s);
   match.machines[0].unreachable_machines = {1, 2, 3, 4};
+  match.machines[0].unreachable_machines.erase(match.get_witness_machine(0));
   match.isolate_machine(0, false);
   EXPECT_TRUE(match.wait_until_steady(500ms));
   EXPECT_EQ(match.config.term, 2);
@@ -170,8 +159,8 @@ TEST(TakeoverTest, LivePrimaryReelectsItselfIfTheCandidatesDoNotFinish) {
   RunningMatch match;
   match.pause_machine(0, 130ms);
   ASSERT_TRUE(match.wait_for_event(kTakeoverStarted));
-  match.machines[match.get_standby_machine(0)].can_reach_store = false;
-  match.machines[match.get_standby_machine(1)].can_reach_store = false;
+  match.machines[match.get_standby_machine(0)].can_reach_voters = false;
+  match.machines[match.get_standby_machine(1)].can_reach_voters = false;
   match.run_for(300ms);
   EXPECT_TRUE(match.is_steady()) << match.describe_state();
   EXPECT_EQ(match.config.term, 2);
@@ -224,13 +213,13 @@ TEST(TakeoverTest, CrashNoticeSurvivesTheReelectionOfItsSender) {
   const int standby_machine = match.get_standby_machine(0);
   match.machines[0].can_send = false;
   ASSERT_TRUE(match.wait_for_event(kTakeoverStarted));
-  match.machines[standby_machine].can_reach_store = false;
+  match.machines[standby_machine].can_reach_voters = false;
   match.machines[0].can_send = true;
   ASSERT_TRUE(match.run_until([&] { return match.config.term == 2; }, 1s));
   ASSERT_EQ(match.get_primary_machine(), 0);
   match.get_primary().replica.send_crash_notice(to_byte_span("player 7"));
   match.kill_machine(0);
-  match.machines[standby_machine].can_reach_store = true;
+  match.machines[standby_machine].can_reach_voters = true;
   ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
   EXPECT_TRUE(match.get_primary().replica.take_crash_notice());
 }
@@ -280,7 +269,7 @@ TEST(TakeoverTest, PrimaryRunsNoTickWhileItsStandbysAreSealed) {
   const Replica& primary = match.get_primary().replica;
   match.machines[0].can_send = false;
   ASSERT_TRUE(match.wait_for_event(kTakeoverStarted));
-  match.is_store_up = false;
+  match.can_vote = false;
   match.machines[0].can_send = true;
   match.run_for(50ms);
   ASSERT_EQ(primary.get_role(), ReplicaRole::kPrimary);
@@ -321,22 +310,22 @@ TEST(DetectionTest, StandbyThatAloneLosesThePrimaryIsReplacedWithoutAnySeal) {
   EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
 }
 
-TEST(DetectionTest, FalseSuspicionDuringAStoreOutageDoesNotStopTheMatch) {
+TEST(DetectionTest, FalseSuspicionDuringAQuorumOutageDoesNotStopTheMatch) {
   RunningMatch match;
-  match.is_store_up = false;
+  match.can_vote = false;
   match.pause_machine(0, 500ms);
   match.run_for(520ms);
   EXPECT_TRUE(match.is_steady());
   EXPECT_EQ(match.count_events(kTakeoverStarted), 0);
 }
 
-TEST(DetectionTest, TakeoverCostsOneReadAndOneWrite) {
+TEST(DetectionTest, TakeoverCostsOneBallot) {
   RunningMatch match({.machine_count = 3});
-  match.store_request_count = 0;
+  match.ballot_message_count = 0;
   match.kill_machine(0);
   match.run_for(1s);
   EXPECT_EQ(match.config.term, 2);
-  EXPECT_EQ(match.store_request_count, 2);
+  EXPECT_EQ(match.ballot_message_count, 4);  // Two phases, each to two voters.
 }
 
 TEST(DetectionTest, ReplicasThatWerePausedTogetherReportNoFailure) {
@@ -347,7 +336,7 @@ TEST(DetectionTest, ReplicasThatWerePausedTogetherReportNoFailure) {
     }
     match.run_for(2s);
     EXPECT_TRUE(match.is_steady());
-    EXPECT_EQ(match.store_request_count, 1);
+    EXPECT_EQ(match.ballot_message_count, 0);
   }
 }
 
@@ -379,6 +368,7 @@ TEST(AbortTest, MatchAbortsTenSecondsAfterItsPrimaryAndAStandbyWentSilent) {
   EXPECT_EQ(match.config.phase, MatchPhase::kRunning);
   match.run_for(300ms);
   EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
+  EXPECT_EQ(match.config.abort_cause, AbortCause::kReplicasLost);
   EXPECT_EQ(match.config.end_reason, "the primary and a standby are both gone");
   EXPECT_EQ(match.count_events(kMatchAborted), 1);
 }
@@ -391,17 +381,17 @@ TEST(AbortTest, MatchAbortsAtOnceIfBothHaveRestarted) {
   EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
 }
 
-TEST(AbortTest, StandbyThatWasIsolatedDuringAStoreOutageDoesNotAbortAHealthyMatch) {
+TEST(AbortTest, StandbyThatWasIsolatedDuringAQuorumOutageDoesNotAbortAHealthyMatch) {
   RunningMatch match;
   const int machine = match.get_standby_machine(0);
-  match.is_store_up = false;
+  match.can_vote = false;
   match.machines[machine].unreachable_machines = {0, 1, 2, 3, 4};
   match.machines[0].unreachable_machines = {machine};
   match.run_for(15s);
-  match.machines[0].can_reach_store = false;
-  match.is_store_up = true;
+  match.machines[0].can_reach_voters = false;
+  match.can_vote = true;
   match.run_for(1s);
-  match.machines[0].can_reach_store = true;
+  match.machines[0].can_reach_voters = true;
   match.run_for(1s);
   EXPECT_TRUE(match.is_steady()) << match.describe_state();
   EXPECT_LT(match.max_release_gap, kUnnoticeableGap);

@@ -137,14 +137,14 @@ TEST(ThrottledPrimaryTest, HandoverOfASlowMachineWaitsUntilItsSuccessorHasTheLas
   EXPECT_EQ(match.count_events(kTakeoverStarted), 0);
 }
 
-// The standby cannot take over, because its requests to the store cross the same link.
+// The standby cannot take over, because its requests to the voters cross the same link.
 TEST(ThrottledStandbyTest, OnlyStandbyThatReceivesFramesTooSlowlyIsReplaced) {
   for (const double share : {0.0, 0.1}) {
     for (const Duration load_time : {0s, 5s}) {
       RunningMatch match({.standby_count = 1});
       match.options.game_load_time = load_time;
       const ReplicaEndpoint standby = match.config.standbys[0];
-      match.machines[ReplicaCluster::get_machine(standby)].can_reach_store = false;
+      match.machines[ReplicaCluster::get_machine(standby)].can_reach_voters = false;
       throttle_frames(match, share, standby.id);
       const std::size_t expected_tick_count = match.released.size() + 60;
       match.run_for(1500ms);

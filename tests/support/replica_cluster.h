@@ -1,4 +1,5 @@
-// Replicas of one match on simulated machines, without a game, with the protocol's invariants.
+// The replicas and witnesses of one match on simulated machines, without a game. The invariants of
+// docs/replication.md are checked after every step.
 #pragma once
 
 #include <fmt/core.h>
@@ -10,9 +11,8 @@
 #include <set>
 #include <stdexcept>
 
-#include "replication/record_recovery.h"
+#include "replication/consensus/voter.h"
 #include "replication/replica.h"
-#include "replication/store/memory_store.h"
 
 namespace tickwire::test {
 
@@ -30,6 +30,7 @@ struct ReplicaClusterOptions {
   double large_frame_probability = 0;
   Duration game_load_time{};
   std::size_t seed_padding_bytes = 5000;
+  int zone_count = 1;  // Machine `index` is in zone `index % zone_count`.
 };
 
 struct TestMachine {
@@ -37,9 +38,10 @@ struct TestMachine {
   bool is_up = true;
   bool can_send = true;
   bool can_receive = true;
-  bool can_reach_store = true;
+  bool can_reach_voters = true;  // False: its requests to voters are lost, but not its replies.
   Status load_status{};
   bool accepts_replicas = true;
+  bool is_draining = false;
   std::set<int> unreachable_machines;  // What this machine sends to them is lost.
   TimePoint resume_time;               // It is paused until then.
   Duration extra_delay{};              // Of what it sends.
@@ -53,17 +55,38 @@ class ReplicaCluster {
   using FrameId = std::uint64_t;
   using History = std::vector<FrameId>;
 
-  class Host final : public ReplicaHost, public StoreClient {
+  class HostedVoter final : public VoterHost {
    public:
-    Host(ReplicaCluster& owner, int machine_index)
+    HostedVoter(ReplicaCluster& owner, int machine_index, Incarnation incarnation)
         : cluster(owner),
           machine(machine_index),
           endpoint{.id = owner.entropy_.draw_id(), .worker = owner.machines[machine].worker},
+          voter(kMatchId, incarnation, endpoint.id, *this, owner.now) {}
+
+    void send_voter_message(const WorkerEndpoint& destination,
+                            const VoterMessage& message) override {
+      cluster.send_voter_message(endpoint.worker, destination, message);
+    }
+    void store_record(const Voter& /*voter*/) override { cluster.store_record(*this); }
+
+    ReplicaCluster& cluster;
+    const int machine;
+    const VoterEndpoint endpoint;
+    Voter voter;
+  };
+
+  class Host final : public ReplicaHost {
+   public:
+    Host(ReplicaCluster& owner, int machine_index, Incarnation incarnation = 1)
+        : cluster(owner),
+          machine(machine_index),
+          voter(owner.add_voter(machine, incarnation).voter),
+          endpoint{.id = voter.get_id(), .worker = owner.machines[machine].worker},
           replica({.match_id = kMatchId,
                    .endpoint = endpoint,
                    .tick_rate = owner.options.tick_rate,
                    .failure_timeout = owner.options.failure_timeout},
-                  *this, *this, owner.now) {}
+                  *this, voter, owner.now) {}
 
     void send_message(const ReplicaEndpoint& destination, ByteSpan message) override {
       cluster.send_message(*this, destination, message);
@@ -110,12 +133,17 @@ class ReplicaCluster {
     }
     EntropySource& get_entropy() override { return cluster.entropy_; }
     WallTime get_wall_time() override { return WallTime(cluster.now.time_since_epoch()); }
-    void submit(StoreRequest request, Callback callback) override {
-      cluster.submit_store_request(*this, std::move(request), std::move(callback));
+    void find_witness(const WitnessRequest& request, WitnessCallback callback) override {
+      cluster.find_witness(*this, request, std::move(callback));
+    }
+    ZoneSizes get_zone_sizes() override { return cluster.zone_sizes; }
+    void register_match(const MatchRecord& record, RegistrationCallback callback) override {
+      cluster.register_match(endpoint.id, record, callback);
     }
 
     ReplicaCluster& cluster;
     const int machine;
+    Voter& voter;
     const ReplicaEndpoint endpoint;
     Replica replica;
     History history;
@@ -136,13 +164,18 @@ class ReplicaCluster {
     for (int index = 0; index < options.machine_count; ++index) {
       const Address address = Address::from_ipv4(0x7f000001, static_cast<std::uint16_t>(index + 1));
       const std::string name = fmt::format("machine-{}", index);
-      machines.push_back({.worker = {entropy_.draw_id(), address, address, name, name, "zone"}});
+      const std::string zone = fmt::format("zone-{}", index % options.zone_count);
+      machines.push_back({.worker = {entropy_.draw_id(), address, address, name, name, zone}});
+      ++zone_sizes[zone];
     }
   }
 
   Host& create_match(int machine = 0) {
-    Host& host = add_host(machine);
-    host.replica.create_match({.build = "test", .standby_count = options.standby_count}, now);
+    Host& host = add_host(machine, ++incarnation_count_);
+    host.replica.create_match({.incarnation = incarnation_count_,
+                               .build = "test",
+                               .standby_count = options.standby_count},
+                              now);
     poll(host);
     return host;
   }
@@ -182,9 +215,51 @@ class ReplicaCluster {
     });
   }
 
+  // The same for a voter, whose replica may have to act afterwards.
+  void run_on_voter(VoterId id, Duration delay, std::function<void(Voter&)> action) {
+    schedule(delay, [this, id, action = std::move(action)]() mutable {
+      const auto entry = voters.find(id);
+      if (entry == voters.end()) {
+        return;
+      }
+      if (const TimePoint time = machines[entry->second->machine].resume_time; now < time) {
+        run_on_voter(id, time - now, std::move(action));
+        return;
+      }
+      Voter& voter = entry->second->voter;
+      action(voter);
+      if (voter.get_record().config.is_final() && voter.is_publishable()) {
+        publish_outcome(voter.get_record().config.phase);
+      }
+      if (Host* const host = find_host(id)) {
+        poll(*host);
+      } else if (voter.is_dismissed(now)) {
+        voters.erase(id);
+      }
+    });
+  }
+
+  // Runs one step of outcome recovery from the record of `revision`. Returns the published outcome,
+  // or kUnresolved while a report is missing.
+  MatchPhase recover_outcome(Revision revision) {
+    const MatchPhase phase = follow_reports(revision, [this](const VoterEndpoint& endpoint) {
+      const auto entry = voters.find(endpoint.id);
+      if (entry == voters.end()) {
+        return machines[get_machine(endpoint)].is_up;
+      }
+      run_on_voter(endpoint.id, 0s, [this](Voter& target) { target.stop(now); });
+      const Voter& voter = entry->second->voter;
+      return (voter.is_stopped() || voter.get_record().config.is_final()) &&
+             voter.get_durable_revision() == voter.get_record().revision;
+    });
+    publish_outcome(phase);
+    return phase;
+  }
+
   void kill_machine(int machine) {
     machines[machine].is_up = false;
     std::erase_if(hosts, [&](const auto& entry) { return entry.second->machine == machine; });
+    std::erase_if(voters, [&](const auto& entry) { return entry.second->machine == machine; });
   }
 
   // Kills the machine as a crash of the game does.
@@ -209,6 +284,14 @@ class ReplicaCluster {
 
   void set_leaving(int machine, bool is_leaving) {
     machines[machine].accepts_replicas = !is_leaving;
+    if (std::exchange(machines[machine].is_draining, is_leaving) != is_leaving) {
+      zone_sizes[machines[machine].worker.zone] += is_leaving ? -1 : 1;
+    }
+    for (const auto& [id, hosted] : voters) {
+      if (hosted->machine == machine) {
+        hosted->voter.set_draining(is_leaving);
+      }
+    }
     for (const auto& [id, host] : hosts) {
       if (host->machine == machine) {
         run_on_host(id, 0s,
@@ -235,6 +318,9 @@ class ReplicaCluster {
   [[nodiscard]] int get_primary_machine() const { return get_machine(config.primary); }
   [[nodiscard]] int get_standby_machine(std::size_t index) const {
     return get_machine(config.standbys.at(index));
+  }
+  [[nodiscard]] int get_witness_machine(std::size_t index) const {
+    return get_machine(config.witnesses.at(index));
   }
   Host& get_primary() { return *hosts.at(config.primary.id); }
   Host& get_standby(std::size_t index) { return *hosts.at(config.standbys.at(index).id); }
@@ -269,21 +355,30 @@ class ReplicaCluster {
   Random random;
   TimePoint now{1h};
   std::vector<TestMachine> machines;
+  // The list of nodes, which keeps the machines that are down.
+  ZoneSizes zone_sizes;
+  std::map<VoterId, std::unique_ptr<HostedVoter>> voters;
   std::map<ReplicaId, std::unique_ptr<Host>> hosts;
 
-  MemoryStore store;
-  bool is_store_up = true;
-  Duration min_store_delay = 1ms;
-  double store_timeout_probability = 0;  // Such a request may commit up to 2 s later.
+  bool can_register = true;  // Otherwise, registrations wait.
+  Duration registration_response_delay = 1ms;
+  bool can_vote = true;              // False: every request to a voter is lost.
+  Duration vote_delay{};             // Added to each request to a voter.
+  double late_vote_probability = 0;  // Such a request arrives up to 2 s later.
   bool are_workers_full = false;
   Tick final_tick = ~Tick{0};
   std::function<void(ReplicaEventKind)> event_hook;
   // May change a message in flight, or drop it by returning false.
   std::function<bool(const Host& sender, const ReplicaEndpoint& destination, Bytes&)> message_hook;
+  // May drop a message by returning false.
+  std::function<bool(const VoterMessage&)> voter_message_hook;
   bool checks_invariants = true;
 
   // Observations.
-  MatchConfig config;  // The stored one.
+  MatchConfig config;  // Of the newest decided record.
+  std::map<Revision, MatchConfig> records;
+  MatchPhase published_phase = MatchPhase::kRunning;
+  std::optional<MatchRecord> registered_record;
   History released;
   Tick saved_tick = 0;
   TimePoint release_time;
@@ -291,7 +386,8 @@ class ReplicaCluster {
   std::vector<Status> discard_reasons;
   std::size_t message_count = 0;
   std::size_t timeout_count = 0;
-  std::size_t store_request_count = 0;
+  std::size_t voter_message_count = 0;
+  std::size_t ballot_message_count = 0;  // Prepare and accept requests.
 
  private:
   void require(bool condition, std::string_view invariant) const {
@@ -306,8 +402,15 @@ class ReplicaCluster {
     return from_seconds(random.draw_real(0, to_seconds(limit)));
   }
 
-  Host& add_host(int machine) {
-    auto host = std::make_unique<Host>(*this, machine);
+  HostedVoter& add_voter(int machine, Incarnation incarnation) {
+    auto hosted = std::make_unique<HostedVoter>(*this, machine, incarnation);
+    const VoterId id = hosted->endpoint.id;
+    run_on_voter(id, kDismissalTimeout, [](Voter& /*voter*/) {});
+    return *voters.emplace(id, std::move(hosted)).first->second;
+  }
+
+  Host& add_host(int machine, Incarnation incarnation) {
+    auto host = std::make_unique<Host>(*this, machine, incarnation);
     const ReplicaId id = host->endpoint.id;
     Host& added = *hosts.emplace(id, std::move(host)).first->second;
     schedule_wake(added);
@@ -354,7 +457,8 @@ class ReplicaCluster {
                is_connected(target, get_machine(source))) {
       const bool has_restarted = machines[target].worker.id != destination.worker.id;
       run_on_host(source.id, options.link_delay, [=, this](Host& host) {
-        has_restarted ? host.replica.handle_worker_gone(destination.worker.id, now)
+        has_restarted ? host.replica.handle_worker_successor(destination.worker.id,
+                                                             machines[target].worker, now)
                       : host.replica.handle_replica_gone(destination.id, now);
       });
     }
@@ -378,53 +482,160 @@ class ReplicaCluster {
         are_workers_full ? StatusCode::kResourceExhausted : StatusCode::kNotFound, "no worker");
     // All machines are in one zone.
     if (!candidates.empty() && !are_workers_full && !request.requires_unused_zone) {
-      result = add_host(candidates[random.draw_bits() % candidates.size()]).endpoint;
+      result =
+          add_host(candidates[random.draw_bits() % candidates.size()], host.voter.get_incarnation())
+              .endpoint;
     }
     run_on_host(host.endpoint.id, 4 * options.link_delay,
                 [=, this, callback = std::move(callback)](Host&) { callback(result, now); });
   }
 
-  void submit_store_request(const Host& host, StoreRequest request,
-                            StoreClient::Callback callback) {
-    ++store_request_count;
-    const TestMachine& machine = machines[host.machine];
-    const bool is_delivered = is_store_up && machine.can_send && machine.can_reach_store;
-    const bool is_late = random.draw_bool(store_timeout_probability);
-    const bool is_answered = is_delivered && machine.can_receive && !is_late;
-    const ReplicaId id = host.endpoint.id;
-    if (!is_answered) {
-      run_on_host(id, 100ms, [=, this](Host&) { callback({}, now); });
+  void find_witness(const Host& host, const WitnessRequest& request,
+                    ReplicaHost::WitnessCallback callback) {
+    std::vector<int> candidates;
+    for (int index = 0; index < options.machine_count; ++index) {
+      const TestMachine& machine = machines[index];
+      if (is_connected(host.machine, index) && is_connected(index, host.machine) &&
+          !machine.is_draining && now >= machine.resume_time &&
+          std::ranges::count(request.excluded_machines, machine.worker.machine) == 0 &&
+          std::ranges::count(request.excluded_zones, machine.worker.zone) == 0) {
+        candidates.push_back(index);
+      }
     }
-    if (!is_delivered) {
-      return;
+    Result<VoterEndpoint> result = Status(StatusCode::kNotFound, "no worker");
+    if (!candidates.empty()) {
+      HostedVoter& witness = add_voter(candidates[random.draw_bits() % candidates.size()],
+                                       request.record.config.incarnation);
+      witness.voter.adopt_record(request.record, now);
+      result = witness.endpoint;
     }
-    schedule(is_late ? draw_duration(2s) : min_store_delay + draw_duration(4ms),
-             [=, this, request = std::move(request), callback = std::move(callback)] {
-               const StoreResponse response = execute_store_request(request);
-               if (is_answered) {
-                 run_on_host(id, draw_duration(2ms), [=, this](Host&) { callback(response, now); });
-               }
-             });
+    run_on_host(host.endpoint.id, 2 * options.link_delay,
+                [=, this, callback = std::move(callback)](Host&) { callback(result, now); });
   }
 
-  StoreResponse execute_store_request(const StoreRequest& request) {
-    StoreResponse response = store.execute(request);
-    if (request.key.starts_with(kMatchKeyPrefix) && !response.entries.empty() &&
-        response.entries.front().revision != revision_) {
-      revision_ = response.entries.front().revision;
-      const Result<MatchConfig> stored = parse_match_config(response.entries.front().value);
-      // After a deletion, a former member can write the abort, and a takeover can be withdrawn.
-      const bool is_restoration = request.expected_revision == 0;
-      require(stored.is_ok() && config.phase == MatchPhase::kRunning &&
-                  (stored->term >= (is_restoration ? last_led_term_ : config.term) ||
-                   replication::is_of_lost_record(*stored)),
-              "records are valid, terms do not decrease, and the end is final");
-      if (stored.is_ok()) {
-        config = *stored;
+  void register_match(ReplicaId id, const MatchRecord& record,
+                      const ReplicaHost::RegistrationCallback& callback) {
+    run_on_host(id, 2ms, [=, this](Host&) {
+      if (!can_register) {
+        register_match(id, record, callback);
+        return;
       }
+      registered_record = registered_record.value_or(record);
+      const bool is_owner = registered_record->config.incarnation == record.config.incarnation;
+      run_on_host(id, registration_response_delay, [=, this](Host&) {
+        callback(is_owner ? Status() : Status(StatusCode::kAlreadyExists, "the id is taken"), now);
+      });
+    });
+  }
+
+  void send_voter_message(const WorkerEndpoint& source, const WorkerEndpoint& destination,
+                          const VoterMessage& message) {
+    const int origin = source.peer_address.port - 1;
+    const int target = destination.peer_address.port - 1;
+    const bool is_vote = is_request(message.body);
+    ++voter_message_count;
+    ballot_message_count += is_vote && !std::holds_alternative<VoterQuery>(message.body) ? 1 : 0;
+    if (target < 0 || target >= options.machine_count || !is_connected(origin, target) ||
+        (is_vote && !(can_vote && machines[origin].can_reach_voters)) ||
+        (voter_message_hook && !voter_message_hook(message))) {
+      return;
+    }
+    for (int count = random.draw_bool(options.duplicate_probability) ? 2 : 1; count > 0; --count) {
+      Duration delay =
+          options.link_delay + machines[origin].extra_delay + draw_duration(options.link_jitter);
+      if (is_vote) {
+        delay += random.draw_bool(late_vote_probability) ? draw_duration(2s) : vote_delay;
+      }
+      if (!random.draw_bool(options.loss_probability)) {
+        schedule(delay, [=, this, bytes = encode_voter_message(message)] {
+          deliver_voter_message(source, destination, bytes);
+        });
+      }
+    }
+  }
+
+  void deliver_voter_message(const WorkerEndpoint& source, const WorkerEndpoint& destination,
+                             const Bytes& bytes) {
+    VoterMessage message;
+    if (!decode_voter_message(bytes, message)) {
+      require(false, "voter messages are well-formed");
+      return;
+    }
+    const int target = destination.peer_address.port - 1;
+    const TestMachine& machine = machines[target];
+    if (voters.contains(message.receiver)) {
+      run_on_voter(message.receiver, 0s,
+                   [=, this](Voter& voter) { voter.handle_message(source, message, now); });
+    } else if (!machine.is_up || now < machine.resume_time) {
+      return;
+    } else if (machine.worker.id == destination.id) {
+      if (const std::optional<VoterMessage> reply = make_gone_reply(message)) {
+        send_voter_message(machine.worker, source, *reply);
+      }
+    } else if (is_connected(target, source.peer_address.port - 1)) {
+      run_on_host(message.sender, options.link_delay, [=, this](Host& host) {
+        host.replica.handle_worker_successor(destination.id, machines[target].worker, now);
+      });
+    }
+  }
+
+  void store_record(const HostedVoter& hosted) {
+    const MatchRecord& record = hosted.voter.get_record();
+    const auto [entry, is_new] = records.try_emplace(record.revision, record.config);
+    require(entry->second == record.config, "at most one record is decided for each revision");
+    if (is_new) {
+      event_log_ += fmt::format("{:.3f} s, machine {}, revision {}, term {}, {} standbys, voters:",
+                                to_seconds(now - TimePoint(1h)), hosted.machine, record.revision,
+                                record.config.term, record.config.standbys.size());
+      std::set<std::string> voter_machines;
+      for (const VoterEndpoint& voter : record.config.list_voters()) {
+        event_log_ += fmt::format(" {}", get_machine(voter));
+        require(voter_machines.insert(voter.worker.machine).second, "voters share no machine");
+      }
+      event_log_ += "\n";
+      require(validate_match_config(record.config).is_ok() && !config.is_final() &&
+                  record.config.term >= config.term && record.revision == records.size(),
+              "records are valid and consecutive, terms do not decrease, and the end is final");
+      config = record.config;
       check_configuration();
     }
-    return response;
+    run_on_voter(hosted.endpoint.id, machines[hosted.machine].fsync_time,
+                 [this, record](Voter& voter) {
+                   Revision& revision = durable_revisions_[voter.get_id()];
+                   revision = std::max(revision, record.revision);
+                   voter.set_durable_revision(record.revision, now);
+                 });
+    run_on_voter(hosted.endpoint.id, kDismissalTimeout, [](Voter& /*voter*/) {});
+  }
+
+  // Rule O4. `has_report` says whether a voter's disk is readable and can no longer change.
+  MatchPhase follow_reports(Revision revision,
+                            const std::function<bool(const VoterEndpoint&)>& has_report) {
+    const MatchConfig& start = records.at(revision);
+    if (start.is_final()) {
+      return start.phase;
+    }
+    bool has_all_reports = true;
+    for (const VoterEndpoint& voter : start.list_voters()) {
+      if (!has_report(voter)) {
+        has_all_reports = false;
+      } else if (durable_revisions_[voter.id] > revision) {
+        return follow_reports(durable_revisions_[voter.id], has_report);
+      }
+    }
+    return has_all_reports ? MatchPhase::kAborted : MatchPhase::kUnresolved;
+  }
+
+  void publish_outcome(MatchPhase phase) {
+    if (phase == MatchPhase::kUnresolved || phase == published_phase || !checks_invariants) {
+      return;
+    }
+    require(published_phase == MatchPhase::kRunning, "all published outcomes are equal");
+    published_phase = phase;
+    for (const auto& [revision, start] : records) {
+      require(follow_reports(revision, [](const VoterEndpoint&) { return true; }) == phase,
+              "recovery from any record finds the published outcome after a power loss");
+    }
   }
 
   void poll(Host& host) {
@@ -438,10 +649,14 @@ class ReplicaCluster {
       check_release(host);
     }
     if (replica.get_role() >= ReplicaRole::kFinished) {
-      require(replica.get_role() == ReplicaRole::kFinished ||
-                  !config.has_member(host.endpoint.id) || replication::is_of_lost_record(config),
-              "a member is not discarded");
+      if (replica.get_role() == ReplicaRole::kFinished) {
+        publish_outcome(replica.get_config().phase);
+      } else {
+        require(!config.has_member(host.endpoint.id) || replica.is_unresolved(),
+                "a member is not discarded");
+      }
       discard_reasons.push_back(replica.get_discard_reason());
+      run_on_voter(host.endpoint.id, 0s, [](Voter& /*voter*/) {});
       hosts.erase(ReplicaId{host.endpoint.id});
     } else {
       schedule_wake(host);
@@ -560,12 +775,7 @@ class ReplicaCluster {
           std::max(max_release_gap, release_time == TimePoint() ? 0s : now - release_time);
       release_time = now;
     }
-    if (host.replica.get_role() == ReplicaRole::kPrimary) {
-      last_led_term_ = std::max(last_led_term_, host.replica.get_term());
-    }
-    if (has_released || host.replica.get_role() == ReplicaRole::kPrimary) {
-      check_configuration();
-    }
+    check_configuration();
   }
 
   void check_configuration() {
@@ -596,8 +806,8 @@ class ReplicaCluster {
   std::map<ReplicaEventKind, int> event_counts_;
   Bytes message_buffer_;
   std::string event_log_;
-  Revision revision_ = 0;
-  Term last_led_term_ = 0;
+  Incarnation incarnation_count_ = 0;
+  std::map<VoterId, Revision> durable_revisions_;  // They survive a restart.
   FrameId frame_count_ = 0;
   std::map<FrameId, std::set<int>> memory_copies_;  // The machines that have held each frame.
   std::map<FrameId, std::set<int>> disk_copies_;
