@@ -1,3 +1,4 @@
+#include "match/match_id.h"
 #include "node/cluster_fixture.h"
 
 namespace tickwire::test {
@@ -129,7 +130,7 @@ TEST_F(BackendRequestsTest, TokenRequestDoesNotWaitForEachFailedMemberInTurn) {
   EXPECT_LT(cluster->get_time() - start_time, 150ms);
 }
 
-TEST_F(BackendRequestsTest, EveryNodeIssuesTokensWhileAFailoverWaitsForTheStore) {
+TEST_F(BackendRequestsTest, EveryNodeIssuesTokensDuringAFailoverWithoutTheStore) {
   cluster->run_for(5s);
   const MatchSummary match = create_match("m");
   cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
@@ -141,13 +142,11 @@ TEST_F(BackendRequestsTest, EveryNodeIssuesTokensWhileAFailoverWaitsForTheStore)
       players.emplace_back(*cluster, ClientOptions{.schema = game.schema}, issued.token);
     }
   }
-  // After a long stall, the standbys cannot tell whether the match still exists.
-  cluster->run_for(3s);
+  EXPECT_TRUE(cluster->run_until([&] { return players.back().get_client().has_view(); }, 2s));
   const int node_index = find_uninvolved_node(match);
-  EXPECT_EQ(get_error(IssueTokenRequest{"m", "late"}, node_index).get_code(),
+  EXPECT_EQ(get_error(IssueTokenRequest{"unknown", "late"}, node_index).get_code(),
             StatusCode::kUnavailable);
   cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
-  EXPECT_TRUE(cluster->run_until([&] { return players.back().get_client().has_view(); }, 2s));
   EXPECT_EQ(get_error(IssueTokenRequest{"unknown", "late"}, node_index).get_code(),
             StatusCode::kNotFound);
 }
@@ -185,6 +184,123 @@ TEST_F(BackendRequestsTest, NodeThatDoesNotKnowTheMatchAppliesACommandOnceDuring
     const auto page = call<EventPage>(ReadEventsRequest{"m", 1}, node_index);
     EXPECT_EQ(std::ranges::count_if(page.events, is_echo), 1);
   }
+}
+
+TEST_F(BackendRequestsTest, MatchWithAGeneratedIdNeedsTheStoreOnlyForItsResult) {
+  for (const StoreMemberState state : {StoreMemberState::kKilled, StoreMemberState::kPaused}) {
+    start_cluster({.cluster = {.node_count = 12}});
+    cluster->run_for(3s);
+    cluster->get_store().set_all_member_states(state);
+    const std::string id = create_match("").match_id;
+    EXPECT_NE(create_match("").match_id, id);
+    call<IssuedToken>(IssueTokenRequest{id, "player"}, 1);
+    call<AppliedTick>(SendCommandRequest{id, "emit"}, 2);
+    EXPECT_FALSE(call<EventPage>(ReadEventsRequest{id}, 3).events.empty());
+    const Tick last_tick = call<AppliedTick>(EndMatchRequest{id}, 4).tick;
+    const MatchSummary match = call<MatchStatus>(GetMatchRequest{id}, 5).summary;
+    EXPECT_EQ(match.phase, MatchPhase::kEnded);
+    EXPECT_FALSE(match.is_acknowledgement_known);
+    EXPECT_THAT(get_error(GetResultRequest{id}, 6), is_error(StatusCode::kUnavailable, "store"));
+    cluster->get_store().set_all_member_states(StoreMemberState::kRunning);
+    cluster->run_for(10s);
+    EXPECT_EQ(call<MatchResult>(GetResultRequest{id}, 7).last_tick, last_tick);
+  }
+}
+
+TEST_F(BackendRequestsTest, GeneratedIdIsDeniedOnlyIfItIsForeignOrPruned) {
+  const std::string id = create_match("").match_id;
+  EXPECT_THAT(get_error(CreateMatchRequest{make_test_spec(id)}),
+              is_error(StatusCode::kInvalidArgument, "generated id"));
+  SeededEntropy entropy(1);
+  const std::string foreign_id = generate_match_id("other", get_generated_id_time(id), entropy);
+  EXPECT_EQ(get_error(GetMatchRequest{foreign_id}).get_code(), StatusCode::kNotFound);
+  call<AppliedTick>(EndMatchRequest{id});
+  call<std::monostate>(AcknowledgeResultRequest{id});
+  cluster->run_for(60s);
+  ASSERT_EQ(cluster->get_store().get_data().execute(StorePrune{10s})->match_count, 1U);
+  EXPECT_EQ(get_error(GetMatchRequest{id}).get_code(), StatusCode::kNotFound);
+}
+
+TEST_F(BackendRequestsTest, MisspelledBuildGetsAFinalErrorThatNamesTheRunningBuilds) {
+  MatchSpec spec = make_test_spec("");
+  spec.build = "misspelled";
+  EXPECT_THAT(get_error(CreateMatchRequest{spec}),
+              is_error(StatusCode::kInvalidArgument, game.build));
+  cluster->get_store().set_all_member_states(StoreMemberState::kKilled);
+  EXPECT_EQ(get_error(CreateMatchRequest{spec}).get_code(), StatusCode::kUnavailable);
+}
+
+TEST_F(BackendRequestsTest, AbortIsRepeatableAndExcludesAnEnd) {
+  create_match("m");
+  const Tick last_tick = call<AppliedTick>(AbortMatchRequest{"m", "cheating"}, 1).tick;
+  EXPECT_EQ(call<AppliedTick>(AbortMatchRequest{"m"}, 2).tick, last_tick);
+  const auto result = call<MatchResult>(GetResultRequest{"m"}, 3);
+  EXPECT_EQ(result.last_tick, last_tick);
+  EXPECT_THAT(result.end_reason, testing::HasSubstr("cheating"));
+  EXPECT_THAT(get_error(EndMatchRequest{"m"}),
+              is_error(StatusCode::kFailedPrecondition, "aborted"));
+  call<AppliedTick>(EndMatchRequest{create_match("n").match_id});
+  EXPECT_THAT(get_error(AbortMatchRequest{"n"}),
+              is_error(StatusCode::kFailedPrecondition, "ended"));
+}
+
+TEST_F(BackendRequestsTest, CommandWithAnIdIsAppliedOnceWheneverThePrimaryFails) {
+  for (Duration delay = 0ms; delay < 40ms; delay += 3ms) {
+    start_cluster({.cluster = {.node_count = 5}});
+    const MatchSummary match = create_quiet_match();
+    const int node_index = find_uninvolved_node(match);
+    cluster->run_for(1s);
+    cluster->get_queue().post(cluster->get_time() + delay,
+                              [&] { cluster->find_node(match.primary.worker.node).kill(); });
+    const SendCommandRequest command{"quiet", "emit", "purchase-1"};
+    const Tick tick = call<AppliedTick>(command, node_index).tick;
+    cluster->run_for(1s);
+    EXPECT_EQ(call<AppliedTick>(command, node_index).tick, tick);
+    EXPECT_EQ(call<EventPage>(ReadEventsRequest{"quiet"}, node_index).events.size(), 1U);
+  }
+}
+
+TEST_F(BackendRequestsTest, UnresolvedMatchCanBeReadAndGivenUp) {
+  const MatchSummary match = create_match("m");
+  const int node_index = find_uninvolved_node(match);
+  cluster->run_for(2s);
+  for (const ReplicaEndpoint& member :
+       {match.primary, match.standbys.at(0), match.standbys.at(1)}) {
+    cluster->find_node(member.worker.node).kill();
+  }
+  cluster->run_for(90s);
+  EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, node_index).summary.phase,
+            MatchPhase::kUnresolved);
+  EXPECT_EQ(call<MatchPage>(ListMatchesRequest{}, node_index).matches.at(0).phase,
+            MatchPhase::kUnresolved);
+  EXPECT_THAT(get_error(IssueTokenRequest{"m", "p"}, node_index),
+              is_error(StatusCode::kUnavailable, "unresolved"));
+  EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}, node_index).missing_nodes.size(), 3U);
+  EXPECT_FALSE(call<EventPage>(ReadEventsRequest{"m"}, node_index).is_last_page);
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
+  EXPECT_EQ(get_error(GetResultRequest{"m"}, node_index).get_code(), StatusCode::kNotFound);
+}
+
+// Each node that starts to load loses its link to the node that routes the request.
+TEST_F(ClusterTest, SilentCreatorsAreNoEvidenceOfACrash) {
+  constexpr int kRouterIndex = 5;
+  start_cluster({.cluster = {.node_count = 5, .witness_node_count = 1}});
+  cluster->run_for(1s);
+  for (int index = 0; index < kRouterIndex; ++index) {
+    cluster->get_node(index).set_conditions({.extra_load_cost = 30s});
+  }
+  std::optional<Status> status;
+  cluster->submit_request(kRouterIndex, CreateMatchRequest{make_test_spec("m")},
+                          [&](const ControlResponse& response) { status = response.status; });
+  for (int step = 0; step < 200 && !status; ++step) {
+    cluster->run_for(100ms);
+    for (int index = 0; index < kRouterIndex; ++index) {
+      if (cluster->get_node(index).get_worker_stats().primary_count > 0) {
+        cluster->get_node(index).block_output_to(cluster->get_node(kRouterIndex));
+      }
+    }
+  }
+  EXPECT_THAT(status, testing::Optional(is_error(StatusCode::kUnavailable, "do not answer")));
 }
 
 TEST_F(BackendRequestsTest, MatchIdThatNoUrlCanHoldIsRefused) {

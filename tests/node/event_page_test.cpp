@@ -1,11 +1,9 @@
 // A page of events must not suggest that the events end earlier than they do.
 #include "node/result_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
 
-using testing::ElementsAre;
 using testing::IsEmpty;
 
 class EventPageTest : public ResultTest {
@@ -38,7 +36,12 @@ class EventPageTest : public ResultTest {
     }
   }
 
-  // Returns the first page as it is read without a fault.
+  // Both return the first page as it is read without a fault.
+  EventPage play_events(std::size_t event_count) {
+    call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(event_count)});
+    cluster->run_for(1s);
+    return read_page(1, node_index);
+  }
   EventPage end_match_with_events(std::size_t event_count) {
     call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(event_count)});
     end_match();
@@ -80,9 +83,8 @@ TEST_F(EventPageTest, PageOfARunningMatchIsFullOverAThrottledLink) {
 
 TEST_F(EventPageTest, JoinedPageEndsAtTheLimit) {
   start_match({});
-  const EventPage expected = end_match_with_events(1001);
-  ASSERT_FALSE(expected.is_last_page);
-  throttle_holders(500);
+  const EventPage expected = play_events(1001);
+  get_node(match.primary).set_conditions({.egress_kbit_s = 500});
   expect_first_page(expected);
 }
 
@@ -101,8 +103,8 @@ TEST_F(EventPageTest, PageOfAnAbortedMatchIsFullOverAThrottledLink) {
 
 TEST_F(EventPageTest, PageIsShortAndNotTheLastIfItsPartsTakeTooLong) {
   start_match({.cluster = {.link_rtt_ms = 60}});
-  append_events(end_match_with_events(1000), live_events);
-  throttle_holders(100);
+  append_events(play_events(1000), live_events);
+  get_node(match.primary).set_conditions({.egress_kbit_s = 100});
   const EventPage page = read_page(1, node_index);
   EXPECT_FALSE(page.is_last_page);
   std::vector<Event> page_events;
@@ -151,10 +153,10 @@ TEST_F(EventPageTest, JoinedPageEndsAtTheSizeLimit) {
   game = make_test_game<FrequentEventGame<200>>();
   start_match({});
   cluster->run_for(40s);
-  const EventPage expected = end_match_with_events(1);
+  const EventPage expected = play_events(1);
   ASSERT_FALSE(expected.is_last_page);
   ASSERT_LT(expected.events.size(), ReadEventsRequest().limit);
-  throttle_holders(5000);
+  get_node(match.primary).set_conditions({.egress_kbit_s = 5000});
   expect_first_page(expected);
 }
 
@@ -173,123 +175,69 @@ class LastPageTest : public ResultTest {
          {match.primary, match.standbys.at(0), match.standbys.at(1)}) {
       get_node(member).restart();
     }
-    // The longest copy would be duplicated a few seconds later.
-    ASSERT_TRUE(cluster->run_until([&] { return read_record().archive_copies.size() == 3; }, 30s));
+    ASSERT_TRUE(cluster->run_until([&] { return read_record().is_final(); }, 30s));
+    cluster->run_for(3s);  // For all three uploads.
     event_count = count_readable_events();
   }
 
-  // Returns std::nullopt if a read fails before the last page.
-  std::optional<std::size_t> count_readable_events() {
-    for (std::size_t count = 0;;) {
-      const ControlResponse response =
-          cluster->call_node(node_index, ReadEventsRequest{"m", count + 1});
-      const auto* const page = std::get_if<EventPage>(&response.body);
-      if (page == nullptr || (page->events.empty() && !page->is_last_page)) {
-        EXPECT_THAT(response.status, is_error(StatusCode::kUnavailable, "read the result again"));
-        EXPECT_GE(count, live_events.size());
-        return std::nullopt;
-      }
-      count += page->events.size();
-      if (page->is_last_page) {
-        return count;
-      }
+  std::size_t count_readable_events() {
+    std::size_t count = 0;
+    for (EventPage page; !page.is_last_page && !HasFailure(); count += page.events.size()) {
+      page = read_page(count + 1, node_index);
+      EXPECT_FALSE(page.may_lack_events);
     }
-  }
-
-  std::vector<std::string> read_missing_nodes() {
-    return call<MatchResult>(GetResultRequest{"m"}, node_index).missing_nodes;
-  }
-
-  void restart_primary() {
-    get_node(match.primary).restart();
-    cluster->run_for(10s);
+    EXPECT_GE(count, live_events.size());
+    return count;
   }
 
   int node_index = 0;
-  std::optional<std::size_t> event_count;
+  std::size_t event_count = 0;
 };
 
-TEST_F(LastPageTest, LastPageWaitsForTheCopyWhoseResultWasRead) {
-  ASSERT_THAT(read_missing_nodes(), IsEmpty());
+TEST_F(LastPageTest, LossOfTheLongestCopyChangesNeitherTheEventsNorTheResult) {
+  const auto expected = call<MatchResult>(GetResultRequest{"m"}, node_index);
+  ASSERT_THAT(expected.missing_nodes, IsEmpty());
+  const auto expect_same_answers = [&] {
+    EXPECT_EQ(count_readable_events(), event_count);
+    EXPECT_EQ(serialize(call<MatchResult>(GetResultRequest{"m"}, node_index)), serialize(expected));
+    EXPECT_EQ(count_readable_events(), event_count);
+  };
   get_node(match.primary).kill();
-  EXPECT_EQ(count_readable_events(), std::nullopt);
-  restart_primary();
-  EXPECT_EQ(count_readable_events(), event_count);
-  call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
-  cluster->run_for(10s);
-  EXPECT_EQ(count_files(""), 0);
+  expect_same_answers();
+  get_node(match.standbys.at(1)).kill();
+  get_node(match.primary).wipe_disk();
+  get_node(match.primary).restart();
+  cluster->run_for(60s);
+  expect_same_answers();
 }
 
-TEST_F(LastPageTest, ShorterCopyHasALastPageOnceAResultHasNamedTheMissingNode) {
-  ASSERT_THAT(read_missing_nodes(), IsEmpty());
-  get_node(match.primary).kill();
-  EXPECT_EQ(count_readable_events(), std::nullopt);
-  EXPECT_THAT(read_missing_nodes(), ElementsAre(match.primary.worker.node));
-  EXPECT_THAT(count_readable_events(), testing::Optional(testing::Lt(event_count)));
-}
+TEST_F(ResultTest, PageIsNotTheLastWhileOtherNodesMayHaveSavedEvents) {
+  play_match();
+  const int node_index = find_uninvolved_node(match);
+  const auto set_member_conditions = [&](const NodeConditions& conditions) {
+    for (const ReplicaEndpoint& member :
+         {match.primary, match.standbys.at(0), match.standbys.at(1)}) {
+      get_node(member).set_conditions(conditions);
+    }
+  };
+  set_member_conditions({.blocks_store = true});
+  call<AppliedTick>(AbortMatchRequest{"m"}, node_index);
+  cluster->run_for(5s);
+  const auto result = call<MatchResult>(GetResultRequest{"m"}, node_index);
+  ASSERT_THAT(result.missing_nodes, testing::SizeIs(3));
+  EXPECT_THAT(get_error(ReadEventsRequest{"m"}, node_index),
+              is_error(StatusCode::kUnavailable, match.primary.worker.node));
+  const ReadEventsRequest pinned_read{.match_id = "m", .result_revision = result.result_revision};
+  const auto page = call<EventPage>(pinned_read, node_index);
+  EXPECT_TRUE(page.is_last_page);
+  EXPECT_TRUE(page.may_lack_events);
 
-TEST_F(LastPageTest, BackendThatReadsTheEventsFirstDoesNotWaitForALostNode) {
-  get_node(match.primary).kill();
-  EXPECT_THAT(count_readable_events(), testing::Optional(testing::Lt(event_count)));
-  EXPECT_THAT(read_missing_nodes(), ElementsAre(match.primary.worker.node));
-}
-
-// The primary's node receives the shorter copy, whose listing replaces that of the longest one.
-class LostLongestCopyTest : public LastPageTest {
- protected:
-  void restart_primary_with_empty_disk() {
-    get_node(match.standbys.at(1)).kill();
-    get_node(match.primary).kill();
-    get_node(match.primary).wipe_disk();
-    get_node(match.primary).restart();
-    cluster->run_for(60s);
-  }
-};
-
-TEST_F(LostLongestCopyTest, LastPageWaitsUntilTheResultIsReadAgain) {
-  const Tick last_tick = call<MatchResult>(GetResultRequest{"m"}, node_index).last_tick;
-  restart_primary_with_empty_disk();
-  EXPECT_EQ(count_readable_events(), std::nullopt);
-  EXPECT_LT(call<MatchResult>(GetResultRequest{"m"}, node_index).last_tick, last_tick);
-  EXPECT_THAT(count_readable_events(), testing::Optional(testing::Lt(event_count)));
-}
-
-TEST_F(LostLongestCopyTest, BackendThatReadsTheEventsFirstDoesNotWait) {
-  restart_primary_with_empty_disk();
-  EXPECT_THAT(count_readable_events(), testing::Optional(testing::Lt(event_count)));
-}
-
-using LastPageKnownIssueTest = LastPageTest;
-
-TEST_F(LastPageKnownIssueTest, LastPageBeforeTheFirstReadOfTheResultHasAllUnconfirmedEvents) {
-  get_node(match.primary).kill();
-  const std::optional<std::size_t> count = count_readable_events();
-  expect_known_failure([&] { EXPECT_TRUE(!count || count == event_count); });
-  restart_primary();
-  EXPECT_THAT(read_missing_nodes(), IsEmpty());
-  call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
-  cluster->run_for(10s);
-  EXPECT_GT(count_files(".orphaned"), 0);
-}
-
-TEST_F(LastPageKnownIssueTest, LastPageWaitsForTheCopyWhoseResultWasReadDuringAnAlarm) {
-  cluster->get_store().set_alarm(true);
-  ASSERT_THAT(read_missing_nodes(), IsEmpty());
-  cluster->get_store().set_alarm(false);
-  get_node(match.primary).kill();
-  const std::optional<std::size_t> count = count_readable_events();
-  expect_known_failure([&] { EXPECT_EQ(count, std::nullopt); });
-}
-
-TEST_F(LastPageKnownIssueTest, LastPageWaitsAlthoughAnotherCallerHasReadTheResultSince) {
-  ASSERT_THAT(read_missing_nodes(), IsEmpty());
-  get_node(match.primary).kill();
-  ASSERT_EQ(count_readable_events(), std::nullopt);
-  const auto other_result =
-      call<MatchResult>(GetResultRequest{"m"}, get_node_index(match.standbys.at(1)));
-  ASSERT_THAT(other_result.missing_nodes, ElementsAre(match.primary.worker.node));
-  const std::optional<std::size_t> count = count_readable_events();
-  expect_known_failure([&] { EXPECT_TRUE(!count || count == event_count); });
+  set_member_conditions({});
+  cluster->run_for(15s);
+  EXPECT_EQ(get_error(pinned_read).get_code(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(get_error(AcknowledgeResultRequest{"m", {}, result.result_revision}).get_code(),
+            StatusCode::kFailedPrecondition);
+  EXPECT_FALSE(expect_complete_archive().may_lack_events);
 }
 
 }  // namespace
