@@ -1,6 +1,7 @@
 #include "node/replica/game_loader.h"
 
 #include "match/match_setup.h"
+#include "node/placement/placement_calls.h"
 #include "node/services/control.h"
 
 namespace tickwire {
