@@ -2,6 +2,7 @@
 // a restart of the node and a restore of the store. docs/journals.md gives the rules.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -23,7 +24,7 @@ class Outbox {
   // True if this run cannot read data of earlier runs, which the store may therefore lack.
   [[nodiscard]] bool has_unreadable_data() const { return has_unreadable_data_; }
   [[nodiscard]] std::size_t get_file_count() const { return file_count_; }
-  // Counts the matches with files whose data the store may lack.
+  // Counts the matches whose files or final record the store may lack.
   [[nodiscard]] std::size_t get_pending_count() const { return pending_.size(); }
   // The time at which the store last accepted pages or confirmed a pending match.
   [[nodiscard]] TimePoint get_last_upload_time() const { return last_upload_time_; }
@@ -40,40 +41,47 @@ class Outbox {
     TimePoint upload_time = TimePoint::min();  // The earliest.
     TimePoint deletion_time = kNever;          // The earliest.
     Duration report_interval{};
-    bool has_record_file = false;
+    bool needs_content = false;  // The next report must describe the files.
+    bool has_outcome_file = false;
     bool is_busy = false;  // A step below is in progress, and `schedule_` omits the entry.
+
+    [[nodiscard]] Incarnation get_incarnation() const { return record.config.incarnation; }
+    // The files are of an interrupted creation. A report would take the match id.
+    [[nodiscard]] bool is_unstarted() const;
   };
 
-  void load_files();
-  void recover_open_logs(int attempt_number);
+  void load_files(int attempt_number);
+  void add_listing(const OutboxListing& listing);
   Entry& add_record(const PublishedRecord& record);
   Entry& add_file(const OutboxFile& file);
-  void handle_local_match(const LocalMatch& match);
+  void mark_changed(Entry& entry);
   void handle_written_files(const OutboxFilesWritten& message);
 
   // Does nothing if the entry's report is due earlier.
   void schedule_report(Entry& entry, Duration delay);
   void schedule_batch();
+  // Limits the concurrent reads and uploads. Each `transfer` must end in `finish_transfer`.
+  void queue_transfer(std::function<void()> transfer);
+  void finish_transfer();
 
-  // The steps for an entry, in order. Each path ends in `finish_step` or `erase_entry`.
+  // The steps for an entry, in order. Each path ends in `finish_step`, or erases the entry.
   void send_batch();
   void read_content(Entry& entry);
-  void handle_receipt(Entry& entry, std::uint64_t version, const MatchReceipt& receipt);
+  void handle_receipt(Entry& entry, const MatchReceipt& receipt);
   void upload_pages(Entry& entry, const CopySource& source, EventSequence first_event);
   void fetch_record(Entry& entry);
   void retain_files(Entry& entry);
   void delete_files(Entry& entry);
   void finish_step(Entry& entry, Duration delay);
-  void erase_entry(const Entry& entry);
 
-  void start_pass();
   void mark_confirmed(const Entry& entry);
-  void finish_pass_if_complete();
+  // Tells the store whenever it has confirmed every entry since `start_time`.
+  void poll_pass(std::optional<TimePoint> start_time);
 
   [[nodiscard]] MatchReport make_report(const Entry& entry) const;
   [[nodiscard]] bool is_live(const Entry& entry) const;
   Duration advance_report_interval(Entry& entry) const;
-  void handle_store_error(const Status& error);
+  void handle_store_status(const Status& status);
   void report_event(NodeEventKind kind, const std::string& match_id, std::string detail);
 
   ServiceContext& context_;
@@ -83,6 +91,15 @@ class Outbox {
   std::set<Incarnation> pending_;
   std::size_t file_count_ = 0;
   TimePoint last_upload_time_ = TimePoint::min();
+  std::set<Incarnation> unconfirmed_;            // In the current pass.
+  std::deque<std::function<void()>> transfers_;  // Those that have not started.
+  std::size_t transfer_count_ = 0;
+  std::size_t upload_bytes_ = kMaxUploadBytes / 2;
+  TimePoint batch_time_ = kNever;
+  TimePoint retry_time_ = TimePoint::min();
+  bool is_loaded_ = false;
+  bool is_reporting_ = false;
+  bool has_store_error_ = false;
   bool has_unreadable_data_ = false;
 };
 
