@@ -1,5 +1,5 @@
 // The events of Game::start have tick 0, which is also the saved tick before any fsync.
-#include "journal/archive_file.h"
+#include "journal/outbox_file.h"
 #include "node/cluster_fixture.h"
 
 namespace tickwire::test {
@@ -86,8 +86,7 @@ TEST_P(InterruptedCreationTest, LeavesNoFileAndNoError) {
   EXPECT_EQ(count_events(NodeEventKind::kResultDeleted), std::ssize(killed_nodes));
   EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 0);
   for (SimulatedNode* node : replica_nodes) {
-    EXPECT_THAT(*list_archives(node->get_disk()), testing::IsEmpty());
-    EXPECT_THAT(*list_side_files(node->get_disk()), testing::IsEmpty());
+    EXPECT_THAT(*list_outbox_files(node->get_disk()), testing::IsEmpty());
   }
 }
 
