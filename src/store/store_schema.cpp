@@ -39,13 +39,13 @@ constexpr std::array kTables{
 constexpr std::array kPostgresqlStatements{
     R"(CREATE FUNCTION tickwire_now() RETURNS BIGINT LANGUAGE sql
          AS 'SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::BIGINT')",
-    R"(CREATE FUNCTION tickwire_lock(TEXT) RETURNS void LANGUAGE sql
-         AS 'SELECT pg_advisory_xact_lock(hashtextextended($1, 0))')",
+    R"(CREATE FUNCTION tickwire_lock(TEXT) RETURNS void LANGUAGE plpgsql
+         AS 'BEGIN PERFORM pg_advisory_xact_lock(hashtextextended($1, 0)); END')",
     // A row stays locked until its commit is replicated, so connections use different rows.
     "CREATE TABLE tickwire_confirmations (slot BIGINT PRIMARY KEY) WITH (fillfactor = 20)",
-    R"(CREATE FUNCTION tickwire_confirm() RETURNS void LANGUAGE sql
-         AS 'INSERT INTO tickwire_confirmations VALUES (pg_backend_pid() % 4096)
-             ON CONFLICT (slot) DO UPDATE SET slot = excluded.slot')",
+    R"(CREATE FUNCTION tickwire_confirm() RETURNS void LANGUAGE plpgsql
+         AS 'BEGIN INSERT INTO tickwire_confirmations VALUES (pg_backend_pid() % 4096)
+             ON CONFLICT (slot) DO UPDATE SET slot = excluded.slot; END')",
     // The default compression would take most of the server's CPU time.
     "ALTER TABLE tickwire_event_pages ALTER events SET STORAGE EXTERNAL",
     // Truncation by a vacuum takes an exclusive lock on the table.

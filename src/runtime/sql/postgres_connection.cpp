@@ -143,10 +143,12 @@ Result<SqlResult> PostgresConnection::execute(const std::string& sql,
         parameter);
   }
   const std::vector<int> formats(parameters.size(), kBinaryFormat);
+  const Result<std::string> name = prepare_statement(sql, types);
+  TICKWIRE_RETURN_IF_ERROR(name);
   warning_.clear();
   Result<SqlResult> result = receive_result(
-      PQsendQueryParams(connection_, sql.c_str(), static_cast<int>(parameters.size()), types.data(),
-                        values.data(), sizes.data(), formats.data(), kBinaryFormat) == 1);
+      PQsendQueryPrepared(connection_, name->c_str(), static_cast<int>(parameters.size()),
+                          values.data(), sizes.data(), formats.data(), kBinaryFormat) == 1);
   // If its wait for a standby is cancelled, a COMMIT succeeds with a warning.
   if (sql == "COMMIT" && !warning_.empty()) {
     return fail("a commit may be unreplicated: " + warning_);
@@ -159,6 +161,18 @@ Result<std::string> PostgresConnection::query_text(const std::string& sql) {
   const Result<SqlResult> result = receive_result(PQsendQuery(connection_, sql.c_str()) == 1);
   TICKWIRE_RETURN_IF_ERROR(result);
   return result->rows.empty() ? "" : std::get<std::string>(result->rows.front().at(0));
+}
+
+Result<std::string> PostgresConnection::prepare_statement(const std::string& sql,
+                                                          std::span<const Oid> types) {
+  if (const auto name = statement_names_.find(sql); name != statement_names_.end()) {
+    return name->second;
+  }
+  const std::string name = fmt::format("tickwire_{}", statement_names_.size());
+  TICKWIRE_RETURN_IF_ERROR(
+      receive_result(PQsendPrepare(connection_, name.c_str(), sql.c_str(),
+                                   static_cast<int>(types.size()), types.data()) == 1));
+  return statement_names_[sql] = name;
 }
 
 Status PostgresConnection::wait_for_socket(short events) {

@@ -19,7 +19,7 @@ struct PostgresConnectionOptions {
   int interrupt_descriptor = -1;  // While it is readable, every wait fails.
 };
 
-// A connection to one server. It uses no prepared statements, so a pooler may sit in between.
+// A connection to one server. It prepares each statement once.
 class PostgresConnection final : public SqlConnection {
  public:
   // Looks up the host's name, which can block, unless `settings` has a "hostaddr".
@@ -39,6 +39,8 @@ class PostgresConnection final : public SqlConnection {
   PostgresConnection(std::string server, const PostgresConnectionOptions& options)
       : server_(std::move(server)), options_(options) {}
 
+  // Returns the statement's name.
+  Result<std::string> prepare_statement(const std::string& sql, std::span<const unsigned> types);
   Status wait_for_socket(short events);
   Result<SqlResult> receive_result(bool is_sent);
   // Marks the connection as unusable, and returns the error.
@@ -49,6 +51,7 @@ class PostgresConnection final : public SqlConnection {
   pg_conn* connection_ = nullptr;
   std::string warning_;  // The last one of the current statement.
   Status failure_;
+  std::map<std::string, std::string> statement_names_;  // By their SQL.
 };
 
 }  // namespace tickwire
