@@ -31,9 +31,11 @@ class DamagedSegmentTest : public JournalTest {
 
   std::vector<std::string> recover_match_ids() {
     node.restart();
-    return ArchiveStore(node.get_disk(), node.get_writer().get_recovery_range())
-        .recover_copies()
-        ->match_ids;
+    ArchiveStore store(node.get_disk(), node.get_writer().get_recovery_range());
+    std::vector<std::string> match_ids;
+    std::ranges::transform(store.recover_open_logs().files, std::back_inserter(match_ids),
+                           &OutboxFile::match_id);
+    return match_ids;
   }
 
   std::string segment_name = make_segment_name(1);
@@ -83,20 +85,19 @@ TEST_F(DamagedSegmentTest, FlippedByteInTheLastBatchOfAKilledNodeIsReported) {
   }
 }
 
-TEST_F(DamagedSegmentTest, IncompleteRecoveryIsNotRepeatedForALogThatItHasRecovered) {
+TEST_F(DamagedSegmentTest, RepeatedRecoveryAddsNoSecondFile) {
   commit_ticks(10);
   node.restart();
   node.restart();
   node.get_disk().set_unreadable_file(make_segment_name(2));
   ArchiveStore store(node.get_disk(), node.get_writer().get_recovery_range());
-  EXPECT_FALSE(store.recover_copies().is_ok());
-  const Result<ArchiveRecovery> recovery = store.recover_copies(/*skips_unreadable_files=*/true);
-  EXPECT_FALSE(recovery->is_complete);
-  ASSERT_THAT(recovery->match_ids, testing::ElementsAre("match-1"));
-  ASSERT_TRUE(*store.remove_copy(*store.verify_copy("match-1")));
+  const ArchiveRecovery recovery = store.recover_open_logs();
+  EXPECT_TRUE(recovery.has_read_error);
+  ASSERT_EQ(recovery.files.size(), 1U);
 
   node.get_disk().set_unreadable_file({});
-  EXPECT_THAT(recover_match_ids(), IsEmpty());
+  recover_match_ids();
+  EXPECT_EQ(*list_outbox_files(node.get_disk()), recovery.files);
 }
 
 using DamagedSegmentKnownIssueTest = DamagedSegmentTest;

@@ -6,7 +6,6 @@
 namespace tickwire::test {
 namespace {
 
-using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
@@ -22,6 +21,7 @@ class RetentionTest : public JournalTest {
     ASSERT_TRUE(node.commit());
   }
   ArchiveStore open_store() { return {node.get_disk(), node.get_writer().get_recovery_range()}; }
+  std::vector<OutboxFile> recover_files() { return open_store().recover_open_logs().files; }
   Bytes encode_copy() {
     const Match& match = primary.get_match();
     return encode_archive({.match_id = "match-1", .position = {1, match.get_tick()}},
@@ -62,7 +62,8 @@ TEST_F(RetentionTest, FinishedMatchIsKeptUntilTheQuotaIsReached) {
 TEST_F(RetentionTest, LowDiskDeletesReplayDataButNeverAnArchiveFile) {
   commit_ticks(80);
   ArchiveStore archive_store = open_store();
-  ASSERT_TRUE(write_copy(archive_store, "match-1", encode_copy()).is_ok());
+  ASSERT_TRUE(
+      archive_store.replace_file(OutboxFile{"match-1", 1, 1}.get_name(), encode_copy()).is_ok());
   node.get_disk().set_capacity(node.get_writer().get_disk_bytes() + 2000);
   ASSERT_TRUE(node.commit());
   EXPECT_FALSE(node.get_writer().is_healthy());
@@ -87,12 +88,12 @@ TEST_F(RetentionTest, LogsOfACrashedRunAreKeptUntilTheirEventsAreArchived) {
   EXPECT_EQ(read_last_tick(), 400U);
 
   node.get_disk().set_full(true);
-  EXPECT_FALSE(open_store().recover_copies().is_ok());
+  EXPECT_TRUE(open_store().recover_open_logs().has_write_error);
   node.get_disk().set_full(false);
-  EXPECT_THAT(open_store().recover_copies()->match_ids, ElementsAre("match-1"));
+  const std::string name = recover_files().at(0).get_name();
   close_replica(kEarlierRunsId);
   EXPECT_LE(node.get_writer().get_disk_bytes(), kQuotaBytes);
-  EXPECT_EQ(open_store().open_copy("match-1")->get_event_count() + 1,
+  EXPECT_EQ(ArchiveReader::open(node.get_disk(), name)->get_event_count() + 1,
             primary.get_match().get_event_log().get_next_sequence());
 }
 
@@ -114,72 +115,26 @@ TEST_F(RetentionTest, ReplicaThatStartedDuringTheRecoveryIsRecoveredByTheNextRun
   node.append_frame(2, primary.run_tick());
   ASSERT_TRUE(node.commit());
   node.restart();
-  ArchiveStore store = open_store();
-  EXPECT_THAT(store.recover_copies()->match_ids, ElementsAre("match-1"));
-  EXPECT_EQ(store.verify_copy("match-1")->replica_id, 2U);
-  EXPECT_EQ(store.verify_copy("match-1")->position.tick, 1U);
+  const OutboxFile file = recover_files().back();
+  EXPECT_EQ(file.replica_id, 2U);
+  EXPECT_EQ(verify_archive(node.get_disk(), file.get_name())->position.tick, 1U);
 }
 
 TEST_F(RetentionTest, ClosedLogIsNotRecovered) {
   commit_ticks(5);
   close_replica(1);
   node.restart();
-  EXPECT_THAT(open_store().recover_copies()->match_ids, IsEmpty());
+  EXPECT_THAT(recover_files(), IsEmpty());
 }
 
-TEST_F(RetentionTest, ArchiveFileIsDurableAndOnlyANewerIntactCopyReplacesIt) {
-  commit_ticks(10);
-  const Bytes older = encode_copy();
-  commit_ticks(10);
-  ArchiveStore store = open_store();
-  ASSERT_TRUE(write_copy(store, "match-1", encode_copy()).is_ok());
-  ASSERT_TRUE(write_copy(store, "match-1", older).is_ok());
-  commit_ticks(10);
-  Bytes corrupt = encode_copy();
-  corrupt.back() ^= std::byte{1};
-  EXPECT_EQ(write_copy(store, "match-1", corrupt).get_code(), StatusCode::kDataLoss);
-  EXPECT_THAT(write_copy(store, "match-2", older).get_message(), HasSubstr("is of match"));
-
+TEST_F(RetentionTest, RecoveredFileIsDurable) {
+  commit_ticks(20);
+  node.restart();
+  const std::string name = recover_files().at(0).get_name();
   node.stop();
   Random random(1);
   node.get_disk().lose_power(random);
-  EXPECT_EQ(store.verify_copy("match-1")->position.tick, 20U);
-  EXPECT_THAT(*list_archives(node.get_disk()), ElementsAre("match-1"));
-}
-
-TEST_F(RetentionTest, CopyThatCannotBeReadIsNotReplacedByAnOlderOne) {
-  commit_ticks(10);
-  const Bytes older = encode_copy();
-  commit_ticks(10);
-  ArchiveStore store = open_store();
-  ASSERT_TRUE(write_copy(store, "match-1", encode_copy()).is_ok());
-  node.get_disk().set_unreadable_file(make_archive_name("match-1"));
-  EXPECT_EQ(write_copy(store, "match-1", older).get_code(), StatusCode::kUnavailable);
-  node.get_disk().set_unreadable_file({});
-  EXPECT_EQ(store.verify_copy("match-1")->position.tick, 20U);
-}
-
-TEST_F(RetentionTest, EachCopyKeepsTheStoreUnderWhichItWasWritten) {
-  using testing::Pair;
-  ArchiveStore store = open_store();
-  node.stop();
-  const auto attach = [&](const StoreAttachment& attachment) {
-    ArchiveOrigins origins = *store.attach_to_store(attachment);
-    Random random(1);
-    node.get_disk().lose_power(random);
-    return origins.other_store_ids;
-  };
-  // Copy "a" is of release 0.2.0, and "b" is written under store 1.
-  EXPECT_THAT(attach({1, false, {"a"}}), ElementsAre(Pair("a", 0)));
-  EXPECT_THAT(attach({2, true, {"a", "b"}}), ElementsAre(Pair("b", 1)));
-  EXPECT_THAT(attach({1, true, {"a", "b"}}), ElementsAre(Pair("a", 2)));
-  node.get_disk().set_unreadable_file("origins.two");
-  EXPECT_THAT(attach({1, true, {"a", "b"}}), ElementsAre(Pair("a", 2)));
-  ASSERT_TRUE(node.get_disk().remove_file("origins.two.backup").is_ok());
-  EXPECT_FALSE(store.attach_to_store({1, true, {"a", "b"}}).is_ok());
-  node.get_disk().set_unreadable_file({});
-  node.get_disk().corrupt_byte("origins.two", 3);
-  EXPECT_THAT(attach({1, true, {"a", "b"}}), testing::SizeIs(2));
+  EXPECT_EQ(verify_archive(node.get_disk(), name)->position.tick, 20U);
 }
 
 TEST_F(RetentionTest, EveryFlippedByteOfAnArchiveFileIsDetected) {
@@ -187,10 +142,11 @@ TEST_F(RetentionTest, EveryFlippedByteOfAnArchiveFileIsDetected) {
   const Bytes bytes = encode_copy();
   ArchiveStore store = open_store();
   for (std::size_t offset = 0; offset < bytes.size(); ++offset) {
-    ASSERT_TRUE(write_copy(store, "match-1", bytes).is_ok());
+    ASSERT_TRUE(store.replace_file(make_archive_name("match-1"), bytes).is_ok());
     node.get_disk().corrupt_byte(make_archive_name("match-1"), offset);
-    ASSERT_THAT(store.verify_copy("match-1").get_status().get_message(),
-                HasSubstr("node/archive-match-1.twa, offset "));
+    ASSERT_THAT(
+        verify_archive(node.get_disk(), make_archive_name("match-1")).get_status().get_message(),
+        HasSubstr("node/archive-match-1.twa, offset "));
   }
 }
 

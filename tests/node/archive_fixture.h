@@ -2,6 +2,7 @@
 #pragma once
 
 #include "journal/archive_file.h"
+#include "journal/outbox_file.h"
 #include "node/cluster_fixture.h"
 #include "test_support/fault_commands.h"
 
@@ -70,7 +71,7 @@ class ArchiveTest : public ClusterTest {
     std::vector<SimulatedNode*> holders;
     for (int index = 0; index < cluster->get_node_count(); ++index) {
       SimulatedNode& node = cluster->get_node(index);
-      if (node.is_running() && !list_archives(node.get_disk())->empty()) {
+      if (node.is_running() && !list_outbox_files(node.get_disk())->empty()) {
         holders.push_back(&node);
       }
     }
@@ -85,17 +86,11 @@ class ArchiveTest : public ClusterTest {
   }
 
   MemoryStore& get_store_data() { return cluster->get_store().get_data(); }
-  bool has_record() {
-    return !get_store_data().execute({.key = get_match_key("m")}).entries.empty();
+  std::optional<StoredMatch> read_row() {
+    return get_store_data().execute(StoreGetMatch{"m"})->match;
   }
-  MatchConfig read_record() {
-    return *parse_match_config(
-        get_store_data().execute({.key = get_match_key("m")}).entries.at(0).value);
-  }
-  void delete_key(const std::string& key) {
-    get_store_data().execute(
-        make_delete_request(get_store_data().execute({.key = key}).entries.at(0)));
-  }
+  bool has_record() { return read_row().has_value(); }
+  MatchConfig read_record() { return read_row().value().record; }
 
   void stop_cluster() {
     for (int index = 0; index < cluster->get_node_count(); ++index) {
