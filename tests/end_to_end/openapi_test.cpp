@@ -17,7 +17,7 @@ class OpenApiTest : public ClusterTest {
     HttpCall call{.method = method == "get" ? "GET" : "POST",
                   .url = get_url(node_index) + path + query};
     if (const std::size_t offset = call.url.find("{match_id}"); offset != std::string::npos) {
-      call.url.replace(offset, std::string_view("{match_id}").size(), 1, 'm');
+      call.url.replace(offset, std::string_view("{match_id}").size(), match_id);
     }
     for (const Json& scheme : document[pointer]["security"]) {
       const ApiCredentials credentials = cluster->get_api_client_options().credentials;
@@ -103,6 +103,7 @@ class OpenApiTest : public ClusterTest {
   Json sample_schemas = Json::array();
   std::vector<std::size_t> response_indices;  // In `samples`.
   std::size_t node_index = 0;
+  std::string match_id = "m";
 };
 
 TEST_F(OpenApiTest, ListsEveryControlRouteWithItsFieldsAndDefaults) {
@@ -133,7 +134,7 @@ TEST_F(OpenApiTest, DescribesTheWholeLifeOfAMatchAndANode) {
   call_operation("createMatch", 200, spec);
   call_operation("createMatch", 409, {{"match_id", "m"}});
   call_operation("createMatch", 400, {{"match_id", "n"}, {"allows_fault_injection", true}});
-  call_operation("createMatch", 503, {{"match_id", "n"}, {"build", "not-deployed"}});
+  call_operation("createMatch", 400, {{"match_id", "n"}, {"build", "not-deployed"}});
   EXPECT_EQ(
       call_operation("listMatches", 200, nullptr, "?after_match_id=a&limit=1")["matches"].size(),
       1);
@@ -143,7 +144,7 @@ TEST_F(OpenApiTest, DescribesTheWholeLifeOfAMatchAndANode) {
       "issueToken", 200, {{"player_id", "p"}, {"player_data_base64", "/w=="}})["token"]);
   ASSERT_TRUE(player.wait_for_progress());
   call_operation("getMatch", 200);
-  call_operation("sendCommand", 200, {{"command", "emit"}});
+  call_operation("sendCommand", 200, {{"command", "emit"}, {"command_id", "c"}});
   call_operation("kickPlayer", 200, {{"player_id", "p"}});
   EXPECT_EQ(player.wait_for_disconnect(), DisconnectReason::kKicked);
   call_operation("getResult", 409);
@@ -154,6 +155,12 @@ TEST_F(OpenApiTest, DescribesTheWholeLifeOfAMatchAndANode) {
   EXPECT_EQ(
       call_operation("readEvents", 200, nullptr, "?first_sequence=1&limit=1")["events"].size(), 1);
   call_operation("acknowledgeResult", 200);
+  match_id = call_operation("createMatch", 200, Json::object())["match_id"];
+  call_operation("abortMatch", 200, {{"reason", "test"}});
+  const Json result = call_operation("getResult", 200);
+  call_operation(
+      "acknowledgeResult", 200,
+      {{"incarnation", result["incarnation"]}, {"result_revision", result["result_revision"]}});
   for (const char* operation_id :
        {"getNode", "getHealth", "getReadiness", "getMetrics", "cordonNode"}) {
     call_operation(operation_id, 200);

@@ -6,6 +6,7 @@ namespace tickwire::test {
 namespace {
 
 enum class Protection : std::uint8_t { kRecoveryMode, kGeneratedId, kNone };
+constexpr std::array kProtectionNames{"RecoveryMode", "GeneratedId", "None"};
 
 class LostRowTest : public ClusterTest, public testing::WithParamInterface<Protection> {
  protected:
@@ -110,9 +111,7 @@ class LostRowTest : public ClusterTest, public testing::WithParamInterface<Prote
 INSTANTIATE_TEST_SUITE_P(Protections, LostRowTest,
                          testing::Values(Protection::kRecoveryMode, Protection::kGeneratedId,
                                          Protection::kNone),
-                         [](const auto& test) {
-                           return std::array{"RecoveryMode", "GeneratedId", "None"}.at(test.index);
-                         });
+                         [](const auto& test) { return kProtectionNames.at(test.index); });
 
 TEST_P(LostRowTest, FinishedMatchOutlivesARestore) {
   for (const int node_count : {5, 12, 40}) {

@@ -2,11 +2,11 @@
 #include <deque>
 #include <future>
 
+#include "local_cluster/local_certificates.h"
 #include "runtime/http/api_client.h"
 #include "runtime/http/api_router.h"
 #include "runtime/http/connection_table.h"
 #include "runtime/network/udp_socket.h"
-#include "support/known_failure.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {
@@ -93,6 +93,19 @@ TEST_F(ApiTest, EveryRequestAndResponseSurvivesTheRoundTrip) {
                     {.body = MatchResult{MatchPhase::kEnded, "r", binary, 9}});
   expect_round_trip(AcknowledgeResultRequest{"m"}, {});
   expect_round_trip(ListWorkersRequest{"a/b&c", 3}, {.body = WorkerPage{{worker, {}}, "next"}});
+  expect_round_trip(CreateMatchRequest{}, {.body = MatchStatus{{.match_id = "m",
+                                                                .phase = MatchPhase::kUnresolved,
+                                                                .incarnation = 1,
+                                                                .witnesses = {replica},
+                                                                .desired_voter_count = 5}}});
+  expect_round_trip(SendCommandRequest{"m", "c", "id"}, {.body = AppliedTick{4, binary}});
+  expect_round_trip(AbortMatchRequest{"m", "reason"}, {.body = AppliedTick{6}});
+  expect_round_trip(ReadEventsRequest{"m", 5, 9, 0x1234, 0},
+                    {.body = EventPage{{}, true, 2, true}});
+  expect_round_trip(
+      GetResultRequest{"m", ~0ULL},
+      {.body = MatchResult{.incarnation = ~0ULL, .result_revision = 2, .lost_nodes = {"n"}}});
+  expect_round_trip(AcknowledgeResultRequest{"m", 1, 2}, {});
   EXPECT_EQ(get_control_routes().size(), std::variant_size_v<ControlRequest>);
 }
 
@@ -134,7 +147,7 @@ TEST_F(ApiTest, OldCredentialWorksUntilItIsRetired) {
 
 TEST_F(ApiTest, BadBodyGetsASpecificError) {
   const std::vector<std::pair<std::string, std::string>> cases{
-      {"", "the field match_id is required"},
+      {R"({"match_id":""})", "match_id must be absent or have at least one character"},
       {"{", "syntax error at byte 2"},
       {"[]", "the body must be an object, but is an array"},
       {R"({"matchid":"m"})", "unknown field \"matchid\"; the known fields are"},
@@ -164,7 +177,8 @@ TEST_F(ApiTest, NullCountsAsAbsentAndAWholeFloatAsAnInteger) {
   ASSERT_TRUE(request.is_ok()) << request.get_status().get_message();
   EXPECT_EQ(std::get<CreateMatchRequest>(*request).spec,
             (MatchSpec{.match_id = "m", .player_capacity = 8}));
-  expect_refusal(send("POST", "/v1/matches", R"({"match_id":null})"), 400, "match_id is required");
+  expect_refusal(send("POST", "/v1/matches/m/kick", R"({"player_id":null})"), 400,
+                 "player_id is required");
 }
 
 TEST_F(ApiTest, HeadIsAnsweredLikeGet) {
@@ -237,8 +251,11 @@ TEST_F(ApiTest, PendingRequestsHoldUpNoOtherAndAreAnsweredAtShutdown) {
 }
 
 // Returns a connection that has sent `text`, and whose reads wait for at most kTestTimeout.
-FileDescriptor open_connection(const Address& address, std::string_view text) {
+FileDescriptor open_connection(const Address& address, std::string_view text,
+                               std::string_view source_address = "127.0.0.1:0") {
   FileDescriptor connection(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const SocketAddress source = SocketAddress::from_address(*parse_address(source_address), AF_INET);
+  EXPECT_EQ(bind(connection.get(), &source.generic, source.get_size()), 0);
   const timeval timeout{.tv_sec = kTestTimeout / 1s};
   setsockopt(connection.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
   const SocketAddress destination = SocketAddress::from_address(address, AF_INET);
@@ -294,6 +311,31 @@ TEST_F(ApiTest, RefusedCertificateLeavesPendingRequestsAlone) {
   EXPECT_THAT(receive_text(waiting), HasSubstr("200 OK"));
 }
 
+TEST_F(ApiTest, RenewedCertificateServesNewConnectionsAndClosesNone) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path();
+  const auto create_identity = [&](const std::string& name) {
+    EXPECT_TRUE(create_local_certificate(path, name + "-ca", "").is_ok());
+    EXPECT_TRUE(create_local_certificate(path, name, name + "-ca").is_ok());
+    return TlsIdentity{*read_file(path / (name + ".pem")), *read_file(path / (name + ".key"))};
+  };
+  const TlsIdentity renewed = create_identity("new");
+  server = *HttpServer::bind({make_loopback_address(0), create_identity("old")});
+  ASSERT_TRUE(server->start(std::bind_front(&ApiRouter::handle_request, &router)).is_ok());
+  url = "https://" + to_string(server->get_address());
+  std::promise<Status> status;
+  ApiClient old_client({credentials, path / "old-ca.pem", kTestTimeout});
+  old_client.submit(url, EndMatchRequest{"m"},
+                    [&](const ControlResponse& response) { status.set_value(response.status); });
+  const HttpResponder responder = take_requests(1).front().second;
+
+  ASSERT_TRUE(server->replace_certificate(renewed).is_ok());
+  HttpClient new_client({.ca_file = path / "new-ca.pem"});
+  EXPECT_EQ(new_client.call({.url = url + "/healthz", .timeout = kTestTimeout}).status_code, 200);
+  responder(encode_control_response({.body = AppliedTick{1}}));
+  EXPECT_TRUE(status.get_future().get().is_ok());
+}
+
 TEST_F(ApiTest, SlowConnectionsDisplaceNeitherNewNorAuthenticatedOnes) {
   raise_descriptor_limit();
   const std::string request =
@@ -323,11 +365,9 @@ TEST_F(ApiTest, SlowConnectionsDisplaceNeitherNewNorAuthenticatedOnes) {
   EXPECT_THAT(receive_text(idle), HasSubstr("200 OK"));
 }
 
-using ApiKnownIssueTest = ApiTest;
-
-TEST_F(ApiKnownIssueTest, ConnectionSurvivesAFloodBeforeItsFirstRequest) {
+TEST_F(ApiTest, ConnectionSurvivesAFloodBeforeItsFirstRequest) {
   raise_descriptor_limit();
-  const FileDescriptor backend = open_connection(server->get_address(), "");
+  const FileDescriptor backend = open_connection(server->get_address(), "", "127.0.0.2:0");
   const std::string request = "GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n";
   std::deque<FileDescriptor> flood;
   while (flood.size() <= ConnectionTable::kMaxWaitingCount) {
@@ -336,7 +376,7 @@ TEST_F(ApiKnownIssueTest, ConnectionSurvivesAFloodBeforeItsFirstRequest) {
   }
 
   ::send(backend.get(), request.data(), request.size(), MSG_NOSIGNAL);
-  expect_known_failure([&] { EXPECT_THAT(receive_text(backend), HasSubstr("200 OK")); });
+  EXPECT_THAT(receive_text(backend), HasSubstr("200 OK"));
 }
 
 }  // namespace

@@ -26,7 +26,10 @@ class ConnectTokenTest : public testing::Test {
                      .build = "build-1",
                      .schema_hash = UINT64_MAX,
                      .issue_time = WallTime(1'800'000'000s),
-                     .expiry_time = WallTime(1'800'000'010s)};
+                     .expiry_time = WallTime(1'800'000'010s),
+                     .incarnation = UINT64_MAX,
+                     .issue_term = 2,
+                     .issue_tick = 3};
 };
 
 TEST_F(ConnectTokenTest, TheClientAndEveryReplicaGetTheSameSecret) {
