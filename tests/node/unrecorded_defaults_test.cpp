@@ -1,14 +1,15 @@
 // Repeated creations of a match whose record does not say which defaults the first request stated.
-#include "node/result_fixture.h"
+#include "node/cluster_fixture.h"
+#include "node/services/spec_hash.h"
 #include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
 
-class UnrecordedDefaultsTest : public ResultTest {
+class UnrecordedDefaultsTest : public ClusterTest {
  protected:
-  // Ends "m", whose request states the first `stated_count` of `parameter_count` added defaults.
-  void create_result(int parameter_count, int stated_count) {
+  // `stating` then states the first `stated_count` of `parameter_count` added defaults.
+  void start_with_defaults(int parameter_count, int stated_count) {
     for (int index = 0; index < parameter_count; ++index) {
       game.parameters.push_back({.name = fmt::format("added_{}", index), .default_value = 1.0});
       if (index < stated_count) {
@@ -16,22 +17,18 @@ class UnrecordedDefaultsTest : public ResultTest {
       }
     }
     start_cluster();
-    call<MatchStatus>(CreateMatchRequest{stating});
-    end_match();
   }
 
-  void restore_record_from_file() {
-    delete_key(get_match_key("m"));
-    cluster->run_for(10s);
-    ASSERT_EQ(read_record().end_reason, kRestoredEndReason);
-  }
-
-  void rewrite_record_as_older_release(const std::string& build) {
-    MatchConfig config = read_record();
-    config.build = build;
-    config.incarnation = 0;
-    config.stated_defaults.clear();
-    write_record(config);
+  // Writes the row that `tickwire migrate` makes of a match that `stating` has created.
+  void import_record(const std::string& build) {
+    MatchConfig record;
+    record.incarnation = 1;
+    record.build = build;
+    record.spec_hash = hash_spec(stating);
+    record.stated_defaults = kUnknownStatedDefaults;
+    record.phase = MatchPhase::kEnded;
+    ASSERT_TRUE(
+        cluster->get_store().get_data().execute(StoreReportMatches{{{"m", 0, record}}}).is_ok());
   }
 
   StatusCode repeat_creation(MatchSpec spec) {
@@ -52,22 +49,22 @@ class UnrecordedDefaultsTest : public ResultTest {
 };
 
 TEST_F(UnrecordedDefaultsTest, RestoredRecordAcceptsAnOmittedDefault) {
-  create_result(4, 2);
-  restore_record_from_file();
+  start_with_defaults(4, 2);
+  import_record(game.build);
   expect_only_equal_settings_accepted();
   omitting.parameters["added_3"] = 1.0;
   EXPECT_EQ(repeat_creation(omitting), StatusCode::kOk);
 }
 
 TEST_F(UnrecordedDefaultsTest, RecordThatAnOlderReleaseRewroteAcceptsAnOmittedDefault) {
-  create_result(30, 2);
-  rewrite_record_as_older_release(game.build);
+  start_with_defaults(30, 2);
+  import_record(game.build);
   expect_only_equal_settings_accepted();
 }
 
 TEST_F(UnrecordedDefaultsTest, MatchOfAnOlderReleaseAcceptsAnOmittedDefault) {
-  create_result(4, 2);
-  rewrite_record_as_older_release("old");
+  start_with_defaults(4, 2);
+  import_record("old");
   expect_only_equal_settings_accepted();
   // The first request has omitted it, and the default of that build is unknown.
   stating.parameters["added_3"] = 1.0;
@@ -77,15 +74,15 @@ TEST_F(UnrecordedDefaultsTest, MatchOfAnOlderReleaseAcceptsAnOmittedDefault) {
 using UnrecordedDefaultsKnownIssueTest = UnrecordedDefaultsTest;
 
 TEST_F(UnrecordedDefaultsKnownIssueTest, RepeatedCreationMayOmitManyOfManyDefaults) {
-  create_result(30, 15);
-  restore_record_from_file();
+  start_with_defaults(30, 15);
+  import_record(game.build);
   ASSERT_EQ(repeat_creation(stating), StatusCode::kOk);
   expect_known_failure([&] { EXPECT_EQ(repeat_creation(omitting), StatusCode::kOk); });
 }
 
 TEST_F(UnrecordedDefaultsKnownIssueTest, RepeatedCreationThatNamesAnOlderBuildMayOmitADefault) {
-  create_result(4, 2);
-  rewrite_record_as_older_release("old");
+  start_with_defaults(4, 2);
+  import_record("old");
   stating.build = omitting.build = "old";
   ASSERT_EQ(get_error(CreateMatchRequest{stating}).get_code(), StatusCode::kOk);
   const StatusCode code = get_error(CreateMatchRequest{omitting}).get_code();

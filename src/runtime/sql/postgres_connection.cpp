@@ -32,9 +32,13 @@ constexpr const char* kBeginStatements = R"(
            set_config('statement_timeout', '30s', true),
            set_config('idle_in_transaction_session_timeout', '3s', true))";
 
-// No timeout above ends a session whose client vanishes in the middle of a message.
-constexpr const char* kKeepaliveStatements =
-    "SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 1; SET tcp_user_timeout = 10000";
+// No timeout above ends a session whose client vanishes in the middle of a message. Every
+// query is written for an index scan, but a plan that is cached for all parameters, or was made for
+// an empty table, could read a whole table.
+constexpr const char* kSessionStatements = R"(
+    SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 1; SET tcp_user_timeout = 10000;
+    SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off;
+    SET enable_mergejoin = off; SET jit = off; SET max_parallel_workers_per_gather = 0)";
 
 std::string get_error_field(const PGresult* result, int field) {
   const char* const value = PQresultErrorField(result, field);
@@ -100,7 +104,7 @@ Result<std::unique_ptr<PostgresConnection>> PostgresConnection::connect(
         self->wait_for_socket(state == PGRES_POLLING_WRITING ? POLLOUT : POLLIN));
   }
   PQsetnonblocking(self->connection_, 1);
-  TICKWIRE_RETURN_IF_ERROR(self->query_text(kKeepaliveStatements));
+  TICKWIRE_RETURN_IF_ERROR(self->query_text(kSessionStatements));
   return self;
 }
 
