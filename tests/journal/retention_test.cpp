@@ -142,11 +142,10 @@ TEST_F(RetentionTest, EveryFlippedByteOfAnArchiveFileIsDetected) {
   const Bytes bytes = encode_copy();
   ArchiveStore store = open_store();
   for (std::size_t offset = 0; offset < bytes.size(); ++offset) {
-    ASSERT_TRUE(store.replace_file(make_archive_name("match-1"), bytes).is_ok());
-    node.get_disk().corrupt_byte(make_archive_name("match-1"), offset);
-    ASSERT_THAT(
-        verify_archive(node.get_disk(), make_archive_name("match-1")).get_status().get_message(),
-        HasSubstr("node/archive-match-1.twa, offset "));
+    ASSERT_TRUE(store.replace_file("archive-match-1.twa", bytes).is_ok());
+    node.get_disk().corrupt_byte("archive-match-1.twa", offset);
+    ASSERT_THAT(verify_archive(node.get_disk(), "archive-match-1.twa").get_status().get_message(),
+                HasSubstr("node/archive-match-1.twa, offset "));
   }
 }
 

@@ -163,7 +163,7 @@ TEST_F(DeletionTest, RestartedNodesDoNotGiveAwayTheIdOfAMatchWhoseRowIsGone) {
 TEST_F(DeletionTest, CreationsResumeSecondsAfterTheStoreIsEmptied) {
   start_cluster({.cluster = {.node_count = 4, .threads_per_node = 2}});
   cluster->run_for(5s);
-  get_store_data() = MemoryStore();
+  get_store_data().clear();
   cluster->run_for(2s);
   create_match("m");
 }

@@ -32,7 +32,8 @@ TEST_F(LossyPeerLinkTest, ResultOutlivesTheDisksOfItsStandbys) {
   const MatchResult result = expect_complete_archive();
   EXPECT_EQ(result.phase, MatchPhase::kEnded);
   EXPECT_FALSE(result.may_lack_events);
-  EXPECT_GE(result.event_count, kStormCount * kStormEventCount);
+  EXPECT_FALSE(
+      read_page(kStormCount * kStormEventCount, get_node_index(match.primary)).events.empty());
 }
 
 }  // namespace

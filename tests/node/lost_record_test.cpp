@@ -168,7 +168,8 @@ TEST_F(LostRecordTest, MatchWhoseIdIsTakenAgainKeepsItsResult) {
   cluster->run_for(5s);
   const MatchResult result = call<MatchResult>(GetResultRequest{"m", incarnation});
   EXPECT_EQ(result.phase, MatchPhase::kEnded);
-  EXPECT_GE(result.event_count, live_events.size());
+  EXPECT_GE(get_store_data().execute(StoreGetMatch{"m", incarnation})->result.event_count,
+            live_events.size());
 }
 
 TEST_F(LostRecordTest, HoldersRestoreTheRecordOfAFinishedMatchWithoutARestart) {
