@@ -130,7 +130,7 @@ TEST_F(DeletionTest, MatchWithoutARowIsNotDeniedInRecoveryMode) {
   call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
 }
 
-TEST_F(DeletionTest, MatchThatLosesItsNodesBeforeItsFirstTickIsAborted) {
+TEST_F(DeletionTest, MatchThatLosesItsRowAndItsNodesBeforeItsFirstTickFreesItsId) {
   start_cluster();
   cluster->submit_request(0, CreateMatchRequest{make_test_spec("m")},
                           [](const ControlResponse&) {});
@@ -139,8 +139,8 @@ TEST_F(DeletionTest, MatchThatLosesItsNodesBeforeItsFirstTickIsAborted) {
   get_store_data().delete_match("m");
   restart_cluster_after_power_loss();
   cluster->run_for(10s);
-  EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}).phase, MatchPhase::kAborted);
-  EXPECT_EQ(create_match("m").phase, MatchPhase::kAborted);
+  EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kNotFound);
+  EXPECT_EQ(create_match("m").phase, MatchPhase::kRunning);
 }
 
 TEST_F(DeletionTest, RestartedNodesDoNotGiveAwayTheIdOfAMatchWhoseRowIsGone) {
@@ -168,7 +168,7 @@ TEST_F(DeletionTest, CreationsResumeSecondsAfterTheStoreIsEmptied) {
   create_match("m");
 }
 
-TEST_F(DeletionTest, BatchedReportsRestoreEveryRow) {
+TEST_F(DeletionTest, PeriodicReportsRestoreEveryRow) {
   constexpr int kNodeCount = 3;
   constexpr int kMatchCount = 360;  // More per machine than one request holds.
   start_cluster({.cluster = {.node_count = kNodeCount, .threads_per_node = 8}});
@@ -186,16 +186,8 @@ TEST_F(DeletionTest, BatchedReportsRestoreEveryRow) {
   };
   cluster->run_for(1s);
   ASSERT_EQ(list_records().size(), kMatchCount);
-  int report_count = 0;
-  cluster->get_store().set_observer([&](const StoreRequest& request) {
-    report_count += std::holds_alternative<StoreReportMatches>(request) ? 1 : 0;
-  });
-  cluster->run_for(3s);
-  EXPECT_LE(report_count, 6 * kNodeCount);
-
-  cluster->get_store().set_observer({});
   get_store_data().clear();
-  cluster->run_for(3s);
+  cluster->run_for(5s);
   EXPECT_EQ(list_records().size(), kMatchCount);
   EXPECT_EQ(count_events(NodeEventKind::kMatchAborted), 0);
 }

@@ -35,6 +35,13 @@ class PrimaryWithoutStoreTest : public ClusterTest {
       get_node(replica).start_drain();
     }
     expect_play(25s);
+    // A node that has moved its replicas still needs the store for its outbox.
+    if (SimulatedNode& node = get_node(match.primary);
+        replicas.front() == match.primary && node.is_running()) {
+      EXPECT_EQ(node.get_worker_stats().primary_count + node.get_worker_stats().standby_count, 0U);
+      node.set_conditions({});
+      expect_play(10s);
+    }
     for (const ReplicaEndpoint& replica : replicas) {
       EXPECT_FALSE(get_node(replica).is_running()) << replica.worker.node;
     }

@@ -6,6 +6,8 @@ namespace {
 
 class StalePhaseTest : public ClusterTest {
  protected:
+  VoterEndpoint get_witness() { return cluster->get_record("m").config.witnesses.at(0); }
+
   ControlResponse call_replica_node(const ReplicaEndpoint& replica, ControlRequest request) {
     std::optional<ControlResponse> response;
     cluster->find_node(replica.worker.node)
@@ -54,8 +56,8 @@ TEST_F(StalePhaseTest, DeposedPrimaryGivesNoAnswerOfARunningMatchAfterTheAcknowl
   cluster->run_for(1s);
   const TimePoint partition_time = cluster->get_time();
   cluster->find_node(match.primary.worker.node).set_conditions({.blocks_store = true});
-  for (const ReplicaEndpoint& standby : match.standbys) {
-    cluster->find_node(standby.worker.node).set_conditions({.is_partitioned_from_peers = true});
+  for (const VoterEndpoint& voter : {match.standbys[0], match.standbys[1], get_witness()}) {
+    cluster->find_node(voter.worker.node).set_conditions({.is_partitioned_from_peers = true});
   }
   ASSERT_TRUE(
       cluster->run_until([&] { return count_events(NodeEventKind::kPrimaryChanged) > 0; }, 1s));
@@ -131,7 +133,7 @@ TEST_F(StalePhaseTest, StandbyWithoutTheStoreAndItsPeersIssuesNoTokenAfterTheEnd
   cluster->run_for(10s);
   const MatchSummary match = create_match("m");
   cluster->run_for(1s);
-  for (const ReplicaEndpoint& member : {match.primary, match.standbys[0]}) {
+  for (const ReplicaEndpoint& member : {match.primary, match.standbys[0], get_witness()}) {
     cluster->find_node(member.worker.node).set_conditions({.is_partitioned_from_peers = true});
   }
   cluster->find_node(match.standbys[1].worker.node).set_conditions({.blocks_store = true});
@@ -149,8 +151,9 @@ TEST_F(StalePhaseTest, MajorityWithoutTheStoreIssuesNoTokenAfterTheEnd) {
   for (int index = 0; index < cluster->get_node_count(); ++index) {
     const std::string name = SimulatedNode::make_name(index);
     cluster->get_node(index).set_conditions(
-        {.is_partitioned =
-             name != match.primary.worker.node && name != match.standbys[0].worker.node});
+        {.is_partitioned = name != match.primary.worker.node &&
+                           name != match.standbys[0].worker.node &&
+                           name != get_witness().worker.node});
   }
   cluster->run_for(200ms);
   ASSERT_TRUE(call_replica_node(match.primary, EndMatchRequest{"m"}).status.is_ok());

@@ -14,7 +14,10 @@ enum class Direction : std::uint8_t { kInbound, kOutbound, kBoth };
 class ZonePartitionTest : public ClusterTest {
  protected:
   void start_matches(int zone_count, int standby_count, bool has_players = true) {
-    start_cluster({.cluster = {.node_count = kNodeCount, .zone_count = zone_count}});
+    SimulatedClusterOptions options{
+        .cluster = {.node_count = kNodeCount, .zone_count = zone_count}};
+    options.cluster.witness_node_count = zone_count == 2 ? 1 : 0;
+    start_cluster(options);
     faulty_node_stride_ = zone_count == 2 ? 2 : 3;
     for (int index = 0; index < kMatchCount; ++index) {
       MatchSpec spec = make_test_spec(make_match_id(index));
@@ -60,13 +63,13 @@ class ZonePartitionTest : public ClusterTest {
   void partition_nodes(Direction direction, bool blocks_store = false) {
     const bool blocks_input = direction != Direction::kOutbound;
     const bool blocks_output = direction != Direction::kInbound;
-    for (int source = 0; source < kNodeCount; ++source) {
+    for (int source = 0; source < cluster->get_node_count(); ++source) {
       if (is_faulty(source)) {
         cluster->get_node(source).set_conditions({.blocks_client_input = blocks_input,
                                                   .blocks_client_output = blocks_output,
                                                   .blocks_store = blocks_store});
       }
-      for (int destination = 0; destination < kNodeCount; ++destination) {
+      for (int destination = 0; destination < cluster->get_node_count(); ++destination) {
         if (is_faulty(source) != is_faulty(destination) &&
             (is_faulty(source) ? blocks_output : blocks_input)) {
           cluster->get_node(source).block_output_to(cluster->get_node(destination));
@@ -241,16 +244,16 @@ INSTANTIATE_TEST_SUITE_P(ZoneCounts, ZoneFailoverTest, testing::Values(2, 3));
 
 using ZonePartitionKnownIssueTest = ZonePartitionTest;
 
-TEST_F(ZonePartitionKnownIssueTest, PlayResumesIfIdleWorkersOfOneZoneArePartitioned) {
+TEST_F(ZonePartitionTest, PlayResumesIfIdleWorkersOfOneZoneArePartitioned) {
   start_matches(/*zone_count=*/1, /*standby_count=*/1);
   remove_players([&](const MatchConfig& match) { return is_faulty(match.primary); });
   cluster->run_for(15s);
   partition_nodes(Direction::kBoth);
   const double gap_s = measure_max_gap_s();
-  expect_known_failure([&] { EXPECT_LT(gap_s, 2); });
+  EXPECT_LT(gap_s, 2);
 }
 
-TEST_F(ZonePartitionKnownIssueTest, PlayResumesIfTheZoneLosesItsClientsAfterItsPeers) {
+TEST_F(ZonePartitionTest, PlayResumesIfTheZoneLosesItsClientsAfterItsPeers) {
   start_matches(/*zone_count=*/3, /*standby_count=*/1);
   for (int index = 0; index < kNodeCount; ++index) {
     cluster->get_node(index).set_conditions({.is_partitioned_from_peers = is_faulty(index)});
@@ -258,10 +261,10 @@ TEST_F(ZonePartitionKnownIssueTest, PlayResumesIfTheZoneLosesItsClientsAfterItsP
   cluster->run_for(500ms);
   partition_nodes(Direction::kBoth);
   const double gap_s = measure_max_gap_s();
-  expect_known_failure([&] { EXPECT_LT(gap_s, 2); });
+  EXPECT_LT(gap_s, 2);
 }
 
-TEST_F(ZonePartitionKnownIssueTest, PlayResumesIfTheOtherZonesReachTheStoreLate) {
+TEST_F(ZonePartitionTest, PlayResumesIfTheOtherZonesReachTheStoreLate) {
   start_matches(/*zone_count=*/3, /*standby_count=*/1);
   for (const bool blocks_store : {true, false}) {
     for (int index = 0; index < kNodeCount; ++index) {
@@ -271,15 +274,15 @@ TEST_F(ZonePartitionKnownIssueTest, PlayResumesIfTheOtherZonesReachTheStoreLate)
     cluster->run_for(1200ms);
   }
   const double gap_s = measure_max_gap_s();
-  expect_known_failure([&] { EXPECT_LT(gap_s, 2); });
+  EXPECT_LT(gap_s, 2);
 }
 
-TEST_F(ZonePartitionKnownIssueTest, PlayResumesIfAStandbySendsNothingAndItsPrimaryIsSlow) {
+TEST_F(ZonePartitionTest, PlayResumesIfAStandbySendsNothingAndItsPrimaryIsSlow) {
   start_matches(/*zone_count=*/3, /*standby_count=*/1);
   delay_healthy_nodes();
   partition_nodes(Direction::kOutbound);
   const double gap_s = measure_max_gap_s();
-  expect_known_failure([&] { EXPECT_LT(gap_s, 2); });
+  EXPECT_LT(gap_s, 2);
 }
 
 TEST_F(ZonePartitionKnownIssueTest, MatchesWithoutClientsLeaveOneOfTwoZones) {
@@ -289,8 +292,7 @@ TEST_F(ZonePartitionKnownIssueTest, MatchesWithoutClientsLeaveOneOfTwoZones) {
   expect_known_failure([&] { EXPECT_EQ(count_available_matches(), kMatchCount); });
 }
 
-// The deferral reads the receive time of the whole worker, not that of the match's own clients.
-TEST_F(ZonePartitionKnownIssueTest, PlayResumesIfAClientOfAnotherMatchStillReachesTheZone) {
+TEST_F(ZonePartitionTest, PlayResumesIfAClientOfAnotherMatchStillReachesTheZone) {
   const auto measure_gap_s = [&](bool is_zone_reachable) {
     players.clear();
     start_matches(/*zone_count=*/3, /*standby_count=*/1);
@@ -309,7 +311,7 @@ TEST_F(ZonePartitionKnownIssueTest, PlayResumesIfAClientOfAnotherMatchStillReach
   };
   ASSERT_LT(measure_gap_s(/*is_zone_reachable=*/false), 2);
   const double gap_s = measure_gap_s(/*is_zone_reachable=*/true);
-  expect_known_failure([&] { EXPECT_LT(gap_s, 2); });
+  EXPECT_LT(gap_s, 2);
 }
 
 }  // namespace

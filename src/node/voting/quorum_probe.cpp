@@ -80,7 +80,12 @@ bool QuorumProbe::is_stalled() const {
   const auto has_voter_with = [&](bool VoterDescription::* flag) {
     return std::ranges::any_of(voters, flag, &ProbedVoter::description);
   };
-  return !record.is_final() && !has_voter_with(&VoterDescription::has_recent_release) &&
+  const bool has_lost_all_replicas =
+      std::ranges::count_if(voters, [&](const ProbedVoter& voter) {
+        return !is_live(voter) && record.config.has_member(voter.endpoint.id);
+      }) > std::ssize(record.config.standbys);
+  return !record.is_final() &&
+         (has_lost_all_replicas || !has_voter_with(&VoterDescription::has_recent_release)) &&
          (!has_voter_with(&VoterDescription::has_replica) || !has_live_quorum());
 }
 

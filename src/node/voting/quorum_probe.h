@@ -23,7 +23,7 @@ struct QuorumProbe {
   [[nodiscard]] bool has_live_quorum() const;
   // A quorum has had no later record since the probe began.
   [[nodiscard]] bool is_current() const;
-  // The record is not final, no voter has seen a recent release, and no replica has a quorum.
+  // The record is not final, no replica may be releasing ticks, and no replica has a quorum.
   [[nodiscard]] bool is_stalled() const;
   // Every voter could give a report.
   [[nodiscard]] bool has_all_entries() const;

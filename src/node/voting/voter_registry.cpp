@@ -66,8 +66,7 @@ void VoterRegistry::update_match(const VoterUpdate& update) {
   } else {
     match.voters_with_progress.erase(update.voter_id);
   }
-  const bool is_live = !match.record.is_final() &&
-                       match.voters_with_progress.contains(match.record.config.primary.id);
+  const bool is_live = !match.record.is_final() && !match.voters_with_progress.empty();
   if (std::exchange(match.is_live, is_live) != is_live || is_newer) {
     for (const auto& listener : listeners_) {
       listener(match);

@@ -15,8 +15,8 @@ inline constexpr Duration kLiveReportInterval = 4s;
 // A match of which this node has a voter, or the journal entry of one that has stopped, or of which
 // it has recovered the outcome.
 struct LocalMatch {
-  PublishedRecord record;                    // The newest. Its revision is at least 1.
-  bool is_live = false;                      // This node has its primary, and that releases ticks.
+  PublishedRecord record;  // The newest. Its revision is at least 1.
+  bool is_live = false;    // Any voter reports this, because the primary may lack the store.
   std::set<VoterId> voters_with_progress{};  // See VoterUpdate::sees_progress.
 };
 

@@ -171,7 +171,7 @@ void VoterTable::publish_entry(VoterId id, Entry& entry,
     entry.deletion_time = kNever;
   }
   entry.sees_progress = voter != nullptr && voter->is_listed() && !voter->is_stopped() &&
-                        voter->get_status(context_.get_now()).release_age < kMatchStallTimeout;
+                        voter->get_status(context_.get_now()).release_age < kProgressTimeout;
   if (previous_state != std::pair(entry.published.revision, entry.sees_progress)) {
     send_update(id, entry, /*is_deleted=*/false);
   }

@@ -9,6 +9,7 @@ namespace tickwire {
 
 // A match counts as stalled once no voter has heard of a released tick for this long.
 inline constexpr Duration kMatchStallTimeout = 10s;
+inline constexpr Duration kProgressTimeout = 2s;
 
 // To a worker. The response is the id of the new witness, or 0 if the worker declines.
 struct CreateWitnessRequest {
@@ -91,7 +92,7 @@ struct VoterUpdate {
   VoterId voter_id = 0;
   Peer worker{};
   PublishedRecord record;
-  bool sees_progress = false;  // It is listed, and has seen a release within kMatchStallTimeout.
+  bool sees_progress = false;  // It is listed, and has seen a release within kProgressTimeout.
   bool is_deleted = false;
 };
 
