@@ -90,6 +90,7 @@ class DirectorTest : public testing::Test, public ScenarioHost {
   std::vector<std::string> actions;
   std::vector<PlayerCommand> commands;
   Status creation_status;
+  MatchPhase phase = MatchPhase::kRunning;
   bool answers_status_requests = true;
   bool acknowledges_inputs = true;
   bool ends_matches = true;
@@ -107,6 +108,7 @@ class DirectorTest : public testing::Test, public ScenarioHost {
       return ReplicaEndpoint{static_cast<ReplicaId>(node + 1), {.node = get_node_name(node)}};
     };
     return {{.match_id = match_id,
+             .phase = phase,
              .term = static_cast<Term>(1 + takeover_count),
              .primary = place_replica(0),
              .standbys = scenario.cluster.standby_count == 1
@@ -179,7 +181,7 @@ class DirectorTest : public testing::Test, public ScenarioHost {
   void start_simulated_fault(FaultAction /*action*/, const std::string& /*match_id*/,
                              TimePoint /*end_time*/) override {}
   void set_store_member_state(int member_index, StoreMemberState state) override {
-    record_action(state == StoreMemberState::kRunning ? "start_etcd" : "stop_etcd", member_index);
+    record_action(state == StoreMemberState::kRunning ? "start_store" : "stop_store", member_index);
   }
 
   std::deque<std::function<void()>> replies_;
@@ -209,8 +211,8 @@ TEST_F(DirectorTest, FaultHitsTheWholeMachineAndRepeatsAndIsUndone) {
   run_until(7s);
 
   EXPECT_THAT(actions,
-              ElementsAre("2 stop_etcd 0", "2 kill 0", "2 kill 1", "3 start_etcd 0", "3 restart 0",
-                          "3 restart 1", "7 stop_etcd 0", "7 kill 0", "7 kill 1"));
+              ElementsAre("2 stop_store 0", "2 kill 0", "2 kill 1", "3 start_store 0",
+                          "3 restart 0", "3 restart 1", "7 stop_store 0", "7 kill 0", "7 kill 1"));
 }
 
 TEST_F(DirectorTest, OverlappingFaultsOfANodeCombineAndEndSeparately) {
@@ -370,7 +372,7 @@ TEST_F(DirectorTest, DisconnectFailsUnlessTheLinkWasDown) {
               ElementsAre(AllOf(HasSubstr("1 clients"), HasSubstr("player-1: b"))));
 }
 
-TEST_F(DirectorTest, LateResumptionFailsOnlyWhileEtcdHasAMajority) {
+TEST_F(DirectorTest, LateResumptionFailsWithOrWithoutTheStore) {
   for (const int member_count : {1, 3}) {
     now = kStartTime;
     start_run(kKillPrimary, {"fault.target=['primary', 'store_leader']",
@@ -378,11 +380,11 @@ TEST_F(DirectorTest, LateResumptionFailsOnlyWhileEtcdHasAMajority) {
     run_until(4s);
     send_notice({.kind = Kind::kResumeMissed, .interval = {now - 2s, now}});
 
-    EXPECT_EQ(finish_run().failures.size(), member_count == 3 ? 1 : 0);
+    EXPECT_EQ(finish_run().failures.size(), 1);
   }
 }
 
-TEST_F(DirectorTest, StallInAnEtcdOutageIsAKnownIssueOnlyIfTheOutageMetAFaultOfThePrimary) {
+TEST_F(DirectorTest, StallInAStoreOutageIsNoKnownIssue) {
   for (const double outage_start_s : {1.1, 4.0}) {
     now = kStartTime;
     commands.clear();
@@ -393,7 +395,23 @@ TEST_F(DirectorTest, StallInAnEtcdOutageIsAKnownIssueOnlyIfTheOutageMetAFaultOfT
     run_until(8s);
     send_notice({.kind = Kind::kRateMissed});
 
-    EXPECT_EQ(get_known_issue(finish_run().failures.at(0)).empty(), outage_start_s > 3);
+    EXPECT_EQ(get_known_issue(finish_run().failures.at(0)), "");
+  }
+}
+
+TEST_F(DirectorTest, UnresolvedPhaseFailsUnlessAMajorityOfTheVotersIsLost) {
+  for (const std::string_view targets : {"'standby'", "['standby', 'standby']"}) {
+    now = kStartTime;
+    commands.clear();
+    start_run(kKillPrimary, {fmt::format("fault.target={}", targets)});
+    run_until(4s);
+    phase = MatchPhase::kUnresolved;
+    send_notice({.kind = Kind::kPrimaryChanged});
+    run_until(5s);
+    phase = MatchPhase::kRunning;
+
+    EXPECT_THAT(finish_run().failures,
+                Contains(HasSubstr("was unresolved")).Times(targets == "'standby'" ? 1 : 0));
   }
 }
 
@@ -719,7 +737,7 @@ TEST_F(DirectorTest, ThrottledOnlyStandbyExplainsALowRateButNoLateResumption) {
                           StartsWith("known issue SlowOnlyStandbyIsReplaced: 1 seconds")));
 }
 
-TEST_F(DirectorTest, RestoreOfEtcdExplainsFailuresForFifteenSecondsOnly) {
+TEST_F(DirectorTest, RestoreOfTheStoreExplainsNoFailure) {
   for (const Duration time : {17s, 19s}) {
     now = kStartTime;
     commands.clear();
@@ -731,7 +749,7 @@ TEST_F(DirectorTest, RestoreOfEtcdExplainsFailuresForFifteenSecondsOnly) {
 
     ASSERT_THAT(record.failures, Contains(HasSubstr("disconnected")));
     for (const std::string& failure : record.failures) {
-      EXPECT_EQ(get_known_issue(failure).empty(), time == 19s) << failure;
+      EXPECT_EQ(get_known_issue(failure), "") << failure;
     }
   }
 }
@@ -752,13 +770,13 @@ TEST_F(DirectorTest, UnfulfilledEndRequestExemptsAStallForTwoSecondsOnly) {
   }
 }
 
-TEST_F(DirectorTest, EndThatWaitsForEtcdExemptsALowRateUntilEtcdIsBack) {
+TEST_F(DirectorTest, EndWithoutAQuorumExemptsALowRateUntilTheVotersAreBack) {
   for (const Duration time : {5s, 9s}) {
     now = kStartTime;
     commands.clear();
     ends_matches = false;
     start_run(
-        "fault = [{at_s = 1, target = 'store_all', duration_s = 4}, "
+        "fault = [{at_s = 1, action = 'pause', target = ['standby', 'standby'], duration_s = 4}, "
         "{at_s = 2, action = 'end_match'}]");
     run_until(time);
     send_notice({.kind = Kind::kRateMissed});

@@ -45,12 +45,13 @@ Scenario read_peak(std::vector<std::string> overrides) {
   return read_scenario("scenarios/peak", overrides);
 }
 
-void expect_known_scenario_failure(Scenario scenario, std::string_view symptom,
-                                   int seed_count = 100) {
+// Returns the failures with `symptom` of the first of `seed_count` seeds that has any.
+std::vector<std::string> find_failures(Scenario scenario, std::string_view symptom,
+                                       int seed_count = 100) {
   std::vector<std::string> failures;
   for (int index = 0; index < seed_count && failures.empty(); ++index, ++scenario.seed) {
     const SimulationResult result = simulate_scenario(scenario, get_arena());
-    ASSERT_THAT(result.check_result.failures, testing::IsEmpty()) << "seed " << scenario.seed;
+    EXPECT_THAT(result.check_result.failures, testing::IsEmpty()) << "seed " << scenario.seed;
     build_report(scenario, RunMode::kSimulated, result.record, result.check_result)
         .at("failures")
         .get_to(failures);
@@ -58,6 +59,12 @@ void expect_known_scenario_failure(Scenario scenario, std::string_view symptom,
       return failure.find(symptom) == std::string::npos;
     });
   }
+  return failures;
+}
+
+void expect_known_scenario_failure(Scenario scenario, std::string_view symptom,
+                                   int seed_count = 100) {
+  const std::vector<std::string> failures = find_failures(std::move(scenario), symptom, seed_count);
   test::expect_known_failure([&] { EXPECT_THAT(failures, testing::IsEmpty()); });
 }
 
@@ -95,7 +102,7 @@ TEST(SlowMachineKnownIssueTest, SlowNetworkOfAPrimaryAddsNoLag) {
   expect_known_bound_failure(scenario, {.key = "view_lag_without_exclusions_ms.p999", .max = 100});
 }
 
-TEST(StoreOutageKnownIssueTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage) {
+TEST(StoreOutageTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage) {
   Scenario scenario = make_small_scenario();
   scenario.cluster.link_loss_percent = 10;
   scenario.faults = {{.at_s = 0.3, .action = FaultAction::kIsolateFromCluster, .duration_s = 0.8},
@@ -103,7 +110,7 @@ TEST(StoreOutageKnownIssueTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage
                       .action = FaultAction::kPause,
                       .targets = {FaultTarget::kStoreAll},
                       .duration_s = 8}};
-  expect_known_scenario_failure(scenario, kLateResume);
+  EXPECT_THAT(find_failures(scenario, kLateResume), testing::IsEmpty());
 }
 
 TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterAFault) {
@@ -116,8 +123,8 @@ TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterADrain) {
 }
 #endif
 
-TEST(OverloadKnownIssueTest, HandoverThroughASlowStoreKeepsTheMinimumRate) {
-  expect_known_scenario_failure(read_open_fault("slow_store_handover"), kLowRate);
+TEST(StoreOutageTest, HandoverThroughASlowStoreKeepsTheMinimumRate) {
+  EXPECT_THAT(find_failures(read_open_fault("slow_store_handover"), kLowRate), testing::IsEmpty());
 }
 
 TEST(OverloadKnownIssueTest, HeavyGameKeepsTheMinimumRateAfterTheLossOfANode) {
@@ -153,12 +160,12 @@ Scenario read_zone_loss() {
   return scenario;
 }
 
-TEST(ZoneLossKnownIssueTest, PlayResumesIfTheStoreIsNearItsLimit) {
-  expect_known_scenario_failure(read_zone_loss(), kLateResume, 10);
+TEST(ZoneLossTest, PlayResumesIfTheStoreIsNearItsLimit) {
+  EXPECT_THAT(find_failures(read_zone_loss(), kLateResume, 10), testing::IsEmpty());
 }
 
-TEST(ZoneLossKnownIssueTest, MatchEndsOnRequestWhileTheStoreIsSaturated) {
-  expect_known_scenario_failure(read_zone_loss(), "did not end on request", 10);
+TEST(ZoneLossTest, MatchEndsOnRequestWhileTheStoreIsSaturated) {
+  EXPECT_THAT(find_failures(read_zone_loss(), "did not end on request", 10), testing::IsEmpty());
 }
 
 TEST(LatencyKnownIssueTest, ViewAgeIsWithin100MillisecondsOnALongPath) {

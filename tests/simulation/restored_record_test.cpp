@@ -1,4 +1,4 @@
-// The phase of a match whose record a restore of etcd has rolled back.
+// The phase of a match whose record a restore of the store has rolled back.
 #include <gmock/gmock.h>
 
 #include "arena/bot.h"

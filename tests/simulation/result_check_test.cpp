@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "replication/store/stored_config.h"
+#include "journal/outbox_file.h"
 #include "scenario/check/known_issue.h"
 #include "scenario/simulation/deletion_check.h"
 #include "scenario/simulation/simulation.h"
@@ -17,7 +17,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-TEST(ResultCheckTest, DeletedRecordAndAbortOfLiveReplicasLoseNoEvent) {
+TEST(ResultCheckTest, DeletedRecordAndSilentReplicasLoseNoEvent) {
   const Application application{.game = test::make_test_game(),
                                 .create_bot = test::create_test_bot};
   for (const FaultAction action :
@@ -32,7 +32,7 @@ TEST(ResultCheckTest, DeletedRecordAndAbortOfLiveReplicasLoseNoEvent) {
                                         .duration_s = 16}}};
     const DirectorRecord record = simulate_scenario(scenario, application).record.director;
     EXPECT_THAT(record.failures, testing::IsEmpty()) << to_string(action);
-    EXPECT_EQ(record.aborted_match_ids.empty(), action == FaultAction::kDeleteRecord);
+    EXPECT_THAT(record.aborted_match_ids, IsEmpty()) << to_string(action);
   }
 }
 
@@ -46,12 +46,11 @@ TEST(ResultCheckTest, ResultThatLacksADeliveredEventFails) {
   EXPECT_THAT(check_results(cluster, {}, players, {}),
               Contains(HasSubstr("lack event 99, which p received")));
   // The match has ended, so its result claims to be complete.
-  EXPECT_THAT(
-      check_results(cluster, {}, players, {.has_lost_two_disks = true, .has_lost_claims = true}),
-      Contains(HasSubstr("lack event 99, which p received")));
+  EXPECT_THAT(check_results(cluster, {}, players, {.has_lost_two_disks = true}),
+              Contains(HasSubstr("lack event 99, which p received")));
 }
 
-// An ended match with saved events, and a copy on each of three nodes.
+// A match with saved events, and a replica on each of three nodes.
 class FinishedMatchCheckTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -59,14 +58,17 @@ class FinishedMatchCheckTest : public testing::Test {
     spec.allows_fault_injection = true;
     ASSERT_TRUE(cluster.call_node(0, CreateMatchRequest{spec}).status.is_ok());
     cluster.call_node(0, SendCommandRequest{"m", make_event_storm_command(5)});
-    cluster.call_node(0, EndMatchRequest{"m"});
-    cluster.run_for(1s);
     players.matches["m"].history = {.match_id = "m", .clients = {{.player_id = "p"}}};
   }
 
+  void end_match() {
+    cluster.call_node(0, EndMatchRequest{"m"});
+    cluster.run_for(1s);
+  }
+
   void remove_copy(int node_index) {
-    ASSERT_TRUE(
-        cluster.get_node(node_index).get_disk().remove_file(make_archive_name("m")).is_ok());
+    MemoryFileSystem& disk = cluster.get_node(node_index).get_disk();
+    ASSERT_TRUE(disk.remove_file(list_outbox_files(disk)->at(0).get_name()).is_ok());
   }
 
   GameDefinition game = test::make_test_game();
@@ -75,56 +77,69 @@ class FinishedMatchCheckTest : public testing::Test {
   PlayerRecord players;
 };
 
-TEST_F(FinishedMatchCheckTest, DeletionThatLeavesOneCopyOfAReadResultFails) {
+TEST_F(FinishedMatchCheckTest, OnlyADeletionBeforeTheUploadFails) {
   DeletionCheck deletions(cluster, backend.get_histories());
-  backend.poll_result("m");
-  cluster.run_for(1s);
+  cluster.get_store().set_all_member_states(StoreMemberState::kKilled);
+  end_match();
   remove_copy(0);
-  EXPECT_THAT(deletions.list_failures(players), IsEmpty());
+  cluster.get_store().set_all_member_states(StoreMemberState::kRunning);
+  cluster.run_for(20s);
   remove_copy(1);
-  EXPECT_THAT(deletions.list_failures(players), ElementsAre(HasSubstr("remains on 1 machines")));
+  EXPECT_EQ(deletions.get_deletion_count(), 2U);
+  EXPECT_THAT(deletions.list_failures(players), ElementsAre(HasSubstr("node-0/journal")));
 }
 
 TEST_F(FinishedMatchCheckTest, DeletionsAfterTheAcknowledgementPass) {
+  end_match();
   DeletionCheck deletions(cluster, backend.get_histories());
   backend.acknowledge_result("m", kNever);
   cluster.run_for(1s);
+  for (const int node_index : {0, 1, 2}) {
+    remove_copy(node_index);
+  }
   EXPECT_EQ(deletions.get_deletion_count(), 3U);
   EXPECT_THAT(deletions.list_failures(players), IsEmpty());
 }
 
-// The backend has sent its acknowledgement, but the record only has the range that it was served.
-TEST_F(FinishedMatchCheckTest, ServedRangeIsNoAcknowledgement) {
-  backend.poll_result("m");
+TEST_F(FinishedMatchCheckTest, AcknowledgementThatTheStoreLacksJustifiesNoDeletion) {
+  const Bytes backup = cluster.get_store().get_data().create_backup();
+  end_match();
+  DeletionCheck deletions(cluster, backend.get_histories());
+  backend.acknowledge_result("m", kNever);
   cluster.run_for(1s);
-  BackendHistories histories = backend.get_histories();
-  histories.at("m").acknowledged_read = histories.at("m").reads.at(0);
-  DeletionCheck deletions(cluster, histories);
-  const StoreResponse record = cluster.get_store().get_data().execute({.key = get_match_key("m")});
-  MatchConfig config = *parse_match_config(record.entries.at(0).value);
-  config.acknowledged_range = CopyRange();
-  cluster.get_store().submit_attempt({.request = {.kind = StoreRequest::Kind::kCompareAndSwap,
-                                                  .key = get_match_key("m"),
-                                                  .value = format_match_config(config),
-                                                  .expected_revision = record.get_revision()}},
-                                     cluster.get_time(), [](auto&&...) {});
+  cluster.get_store().get_data().restore_backup(backup);
   remove_copy(0);
-  remove_copy(1);
-  EXPECT_THAT(deletions.list_failures(players), ElementsAre(HasSubstr("remains on 1 machines")));
+  EXPECT_THAT(deletions.list_failures(players), ElementsAre(HasSubstr("was deleted")));
+}
+
+TEST_F(FinishedMatchCheckTest, SecondRecordOfARevisionAndChangedOutcomeAreViolations) {
+  end_match();
+  InvariantMonitor& monitor = cluster.get_monitor();
+  EXPECT_THAT(monitor.get_violations(), IsEmpty());
+  MatchRecord record = cluster.get_record("m");
+  record.config.phase = MatchPhase::kAborted;
+  monitor.handle_store_request(
+      1, StoreReportMatches{
+             {{.match_id = "m", .revision = record.revision, .record = record.config}}});
+  EXPECT_THAT(monitor.get_violations(),
+              ElementsAre(HasSubstr("a second record"), HasSubstr("from ended to aborted")));
 }
 
 TEST_F(FinishedMatchCheckTest, DeletionOfAnUnreadEventIsNoKnownIssue) {
+  end_match();
   backend.acknowledge_result("m", kNever);
   BackendHistories histories;
   const ResultRead read{.result = MatchResult{.missing_nodes = {"node-0"}}};
   histories["m"] = {.reads = {read}, .acknowledged_read = read};
   DeletionCheck deletions(cluster, histories);
   cluster.run_for(1s);
+  remove_copy(0);
   EXPECT_THAT(deletions.list_failures(players),
               AllOf(testing::Not(IsEmpty()), Each(testing::Not(HasSubstr(kKnownIssuePrefix)))));
 }
 
 TEST_F(FinishedMatchCheckTest, EarlierRestoreDoesNotExplainARepeatedOffer) {
+  end_match();
   const TimePoint acknowledgement_time = cluster.get_time() - 100ms;
   backend.poll_result("m");
   cluster.run_for(1s);
@@ -132,14 +147,14 @@ TEST_F(FinishedMatchCheckTest, EarlierRestoreDoesNotExplainARepeatedOffer) {
   histories.at("m").acknowledgement = {acknowledgement_time, acknowledgement_time};
   for (const Duration delay : {-50ms, 50ms}) {
     const TimePoint time = acknowledgement_time + delay;
-    const std::vector<std::string> failures = check_backend_reads(
-        histories, players, {}, {.restore_time = time, .last_store_loss_time = time});
-    ASSERT_THAT(failures, ElementsAre(HasSubstr("offered again")));
-    EXPECT_EQ(get_known_issue(failures[0]).empty(), delay < 0ms);
+    const std::vector<std::string> failures =
+        check_backend_reads(histories, players, {}, {.store_loss_times = {time}});
+    EXPECT_THAT(failures, Contains(HasSubstr("offered again")).Times(delay < 0ms ? 1 : 0));
   }
 }
 
 TEST_F(FinishedMatchCheckTest, EachKindOfWrongAnswerFails) {
+  end_match();
   backend.poll_result("m");
   cluster.run_for(1s);
   const std::vector<JournalSource> disks = cluster.shut_down();

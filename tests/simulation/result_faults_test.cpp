@@ -5,7 +5,6 @@
 #include "arena/game.h"
 #include "scenario/report/report.h"
 #include "scenario/simulation/simulation.h"
-#include "support/known_failure.h"
 
 namespace tickwire {
 namespace {
@@ -32,11 +31,6 @@ std::vector<std::string> find_failures(Scenario scenario, std::string_view sympt
     });
   }
   return failures;
-}
-
-void expect_known_symptom(Scenario scenario, std::string_view symptom) {
-  const std::vector<std::string> failures = find_failures(std::move(scenario), symptom, 200);
-  test::expect_known_failure([&] { EXPECT_THAT(failures, IsEmpty()); });
 }
 
 TEST(ResultFaultsTest, StandbyThatIsLostDoesNotJustifyADeletion) {
@@ -69,21 +63,23 @@ TEST(ResultFaultsTest, ResultIsServedAfterThreeTakeoversAtTheLastTick) {
       IsEmpty());
 }
 
-TEST(LostRecordKnownIssueTest, EndOutlivesTheLossOfItsRecord) {
-  expect_known_symptom(read_scenario("journal/open-faults/end_lost_with_record"),
-                       "was told match_ended");
+TEST(ResultFaultsTest, EndOutlivesTheLossOfItsRecord) {
+  EXPECT_THAT(find_failures(read_scenario("journal/open-faults/end_lost_with_record"),
+                            "was told match_ended", 200),
+              IsEmpty());
 }
 
-TEST(LostRecordKnownIssueTest, AcknowledgementOutlivesTheLossOfItsRecord) {
+// Results are delivered at least once. Each repeated offer is checked like the first.
+TEST(ResultFaultsTest, ResultIsUnchangedAfterTheLossOfItsAcknowledgement) {
   using enum FaultAction;
-  expect_known_symptom({.warmup_s = 1,
-                        .duration_s = 4,
-                        .match = {.player_count = 1},
-                        .faults = {{.at_s = 0, .action = kEndMatch},
-                                   {.at_s = 0.5, .action = kKill, .duration_s = 3},
-                                   {.at_s = 1, .action = kAcknowledgeResult},
-                                   {.at_s = 3, .action = kDeleteAllKeys}}},
-                       "is offered again");
+  const Scenario scenario{.warmup_s = 1,
+                          .duration_s = 4,
+                          .match = {.player_count = 1},
+                          .faults = {{.at_s = 0, .action = kEndMatch},
+                                     {.at_s = 0.5, .action = kKill, .duration_s = 3},
+                                     {.at_s = 1, .action = kAcknowledgeResult},
+                                     {.at_s = 3, .action = kDeleteAllKeys}}};
+  EXPECT_THAT(find_failures(scenario, "the result of", 200), IsEmpty());
 }
 
 }  // namespace

@@ -10,20 +10,14 @@ class StoreFixture {
   explicit StoreFixture(double timeout_percent = 0)
       : store(queue, 3, {.store_timeout_percent = timeout_percent}, 1) {}
 
-  // Returns whether the write was answered.
-  bool put(const std::string& key, std::size_t member_index = 1) {
-    std::optional<StoreResponse> result;
-    store.submit_attempt({{StoreRequest::Kind::kCompareAndSwap, key}, member_index, 200ms},
-                         queue.get_time(),
-                         [&](const StoreResponse& response) { result = response; });
-    EXPECT_TRUE(queue.run_until(queue.get_time() + 200ms, [&] { return result.has_value(); }));
-    return result->is_answered;
+  // Returns whether the write was confirmed within 200 ms.
+  bool put(const std::string& node) {
+    const auto is_confirmed = std::make_shared<bool>();
+    store.submit_request(0, StoreHeartbeat{.node = node}, queue.get_time(),
+                         [=](const auto& response) { *is_confirmed = response.is_ok(); });
+    return queue.run_until(queue.get_time() + 200ms, [&] { return *is_confirmed; });
   }
-  std::size_t count_keys() {
-    return store.get_data()
-        .execute({.kind = StoreRequest::Kind::kList, .range_end = "~"})
-        .entries.size();
-  }
+  std::size_t count_keys() { return store.get_data().execute(StoreListNodes{})->nodes.size(); }
   void run_for(Duration duration) {
     queue.run_until(queue.get_time() + duration, [] { return false; });
   }
@@ -37,29 +31,10 @@ TEST(SimulatedStoreTest, WritesFailUntilAnotherLeaderIsElected) {
   EXPECT_TRUE(fixture.put("a"));
   fixture.store.set_member_state(0, StoreMemberState::kKilled);
   EXPECT_FALSE(fixture.put("b"));
-  fixture.run_for(700ms);
+  fixture.run_for(3s);
   EXPECT_NE(fixture.store.get_leader_index(), 0);
-  EXPECT_FALSE(fixture.put("c", 0));
   EXPECT_TRUE(fixture.put("d"));
   EXPECT_EQ(fixture.count_keys(), 2U);
-}
-
-TEST(SimulatedStoreTest, ElectionFailsAWaitingReadAndLeavesAWriteHanging) {
-  StoreFixture fixture;
-  fixture.store.set_member_state(0, StoreMemberState::kKilled);
-  std::vector<std::string> failed_keys;
-  for (const StoreRequest& request : {StoreRequest{StoreRequest::Kind::kGet, "read"},
-                                      StoreRequest{StoreRequest::Kind::kCompareAndSwap, "write"}}) {
-    fixture.store.submit_attempt({request, 1, 5s}, fixture.queue.get_time(),
-                                 [&, key = request.key](const StoreResponse& response) {
-                                   EXPECT_FALSE(response.is_answered);
-                                   failed_keys.push_back(key);
-                                 });
-  }
-  fixture.run_for(400ms);
-  EXPECT_TRUE(failed_keys.empty());
-  fixture.run_for(1s);
-  EXPECT_EQ(failed_keys, std::vector<std::string>{"read"});
 }
 
 TEST(SimulatedStoreTest, MinorityCommitsNothing) {
@@ -67,23 +42,22 @@ TEST(SimulatedStoreTest, MinorityCommitsNothing) {
   fixture.store.set_member_state(1, StoreMemberState::kKilled);
   fixture.store.set_member_state(2, StoreMemberState::kKilled);
   fixture.run_for(5s);
-  EXPECT_FALSE(fixture.put("a", 0));
+  EXPECT_FALSE(fixture.put("a"));
   EXPECT_EQ(fixture.count_keys(), 0U);
   fixture.store.set_member_state(2, StoreMemberState::kRunning);
-  EXPECT_TRUE(fixture.put("a", 0));
+  EXPECT_TRUE(fixture.put("a"));
 }
 
-TEST(SimulatedStoreTest, SomeWritesCommitWhenThePausedLeaderResumes) {
+TEST(SimulatedStoreTest, WritesCommitWhenThePausedLeaderResumes) {
   StoreFixture fixture;
   fixture.store.set_member_state(0, StoreMemberState::kPaused);
   for (int index = 0; index < 20; ++index) {
-    EXPECT_FALSE(fixture.put(std::to_string(index), 0));
+    EXPECT_FALSE(fixture.put(std::to_string(index)));
   }
   EXPECT_EQ(fixture.count_keys(), 0U);
   fixture.store.set_member_state(0, StoreMemberState::kRunning);
   fixture.run_for(1s);
-  EXPECT_GT(fixture.count_keys(), 0U);
-  EXPECT_LT(fixture.count_keys(), 20U);
+  EXPECT_EQ(fixture.count_keys(), 20U);
 }
 
 TEST(SimulatedStoreTest, TimedOutWritesCommitEarlyLateOrNever) {

@@ -64,8 +64,6 @@ TEST(SimulationTest, LossBetweenNodesLeavesEachSecondTwentySnapshotsAtTheLowestT
             std::vector<std::string>());
 }
 
-// A handover stalls the match until the store answers. If a second ends during that stall, its
-// last snapshots count for the next second, so the test checks that none is skipped.
 TEST(SimulationTest, HandoversThroughASlowStoreSkipNoSnapshotAtTheLowestRate) {
   Scenario scenario{
       .duration_s = 30,
@@ -79,8 +77,7 @@ TEST(SimulationTest, HandoversThroughASlowStoreSkipNoSnapshotAtTheLowestRate) {
     SCOPED_TRACE(scenario.seed);
     const RunRecord record = simulate_scenario(scenario, make_arena()).record;
     EXPECT_GE(record.director.primary_change_count, 10U);
-    EXPECT_THAT(record.director.failures,
-                testing::Each(testing::HasSubstr("seconds with fewer than 20 snapshots")));
+    EXPECT_THAT(record.director.failures, testing::IsEmpty());
     // Only a stall at either end of the run changes the total.
     const Histogram& rate = record.players.by_link.begin()->second.snapshot_rate_hz;
     EXPECT_GE(rate.get_min(), kMinTickRate - kMaxLateSnapshotCount);
@@ -130,13 +127,14 @@ TEST(SweepTest, GeneratesSevereFaultsAmidTheOthers) {
   std::set<FaultAction> actions;
   for (std::uint64_t seed = 1; seed <= 2000; ++seed) {
     const Scenario scenario = generate_scenario(seed, make_arena().game.parameters);
-    const Fault& fault = scenario.faults.empty() ? Fault() : scenario.faults.back();
-    const bool is_long_outage =
-        fault.targets == std::vector{FaultTarget::kStoreAll} && fault.duration_s > 2;
-    const bool exceeds_tick = fault.action == FaultAction::kCpuOverload &&
-                              fault.delay_ms * scenario.match.tick_rate > 1000;
-    if (fault.at_s <= 1 && (fault.egress_kbit_s > 0 || exceeds_tick || is_long_outage)) {
-      actions.insert(fault.action);
+    for (const Fault& fault : scenario.faults) {
+      const bool is_long_outage =
+          fault.targets == std::vector{FaultTarget::kStoreAll} && fault.duration_s > 2;
+      const bool exceeds_tick = fault.action == FaultAction::kCpuOverload &&
+                                fault.delay_ms * scenario.match.tick_rate > 1000;
+      if (fault.at_s <= 1 && (fault.egress_kbit_s > 0 || exceeds_tick || is_long_outage)) {
+        actions.insert(fault.action);
+      }
     }
   }
   EXPECT_THAT(actions, testing::ElementsAre(FaultAction::kPause, FaultAction::kCpuOverload,
