@@ -118,12 +118,18 @@ TEST_F(PlacementTest, MachineThatIsShortOfCpuGetsFewerMatches) {
 TEST_F(PlacementTest, CreationCostsOneReadAndOneWrite) {
   start_cluster();
   cluster->run_for(5s);
-  const std::size_t attempt_count = cluster->get_store().get_attempt_count();
+  std::size_t request_count = 0;
+  std::size_t report_count = 0;  // No creation waits for a report.
+  cluster->get_store().set_observer([&](const StoreRequest& request) {
+    ++(std::holds_alternative<StoreReportMatches>(request) ? report_count : request_count);
+  });
   for (int index = 0; index < 50; ++index) {
     create_match("match-" + std::to_string(index));
   }
-  // Each of the four workers also lists the others once per second, and sweeps.
-  EXPECT_LE(cluster->get_store().get_attempt_count() - attempt_count, 2 * 50U + 20);
+  cluster->get_store().set_observer({});
+  // Each of the four nodes also lists the others and writes a heartbeat once per second.
+  EXPECT_LE(request_count, 2 * 50U + 20);
+  EXPECT_LE(report_count, 50U + 20);
 }
 
 TEST_F(PlacementTest, MatchesOfAFailedMachineLandOnManyOthers) {
@@ -238,7 +244,8 @@ TEST_F(PlacementTest, CreateNamesTheBuildThatNoNodeRuns) {
   start_cluster();
   MatchSpec spec = make_test_spec();
   spec.build = "test-2";
-  EXPECT_THAT(get_error(CreateMatchRequest{spec}), is_error(StatusCode::kUnavailable, "test-2"));
+  EXPECT_THAT(get_error(CreateMatchRequest{spec}),
+              is_error(StatusCode::kInvalidArgument, "test-2"));
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 namespace tickwire::test {
 namespace {
 
-class ThrottledPeerKnownIssueTest : public ClusterTest {
+class ThrottledPeerTest : public ClusterTest {
  protected:
   void SetUp() override {
     start_cluster({.cluster = {.node_count = 3}});
@@ -23,6 +23,8 @@ class ThrottledPeerKnownIssueTest : public ClusterTest {
   MatchSummary match;
 };
 
+using ThrottledPeerKnownIssueTest = ThrottledPeerTest;
+
 TEST_F(ThrottledPeerKnownIssueTest, TakeoverCompletesIfTheOnlyOtherMachineIsThrottled) {
   SimulatedNode& throttled_node = cluster->get_node(find_uninvolved_node(match));
   throttled_node.set_conditions({.egress_kbit_s = 1});
@@ -33,12 +35,12 @@ TEST_F(ThrottledPeerKnownIssueTest, TakeoverCompletesIfTheOnlyOtherMachineIsThro
   EXPECT_TRUE(wait_for_primary_change());
 }
 
-TEST_F(ThrottledPeerKnownIssueTest, HealthyPrimaryDoesNotHandOverToItsSlowStandby) {
+TEST_F(ThrottledPeerTest, HealthyPrimaryDoesNotHandOverToItsSlowStandby) {
   cluster->get_node(find_uninvolved_node(match)).kill();
   cluster->find_node(match.standbys.at(0).worker.node).set_conditions({.egress_kbit_s = 70});
   const bool has_handed_over = wait_for_primary_change();
   ASSERT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
-  expect_known_failure([&] { EXPECT_FALSE(has_handed_over); });
+  EXPECT_FALSE(has_handed_over);
 }
 
 }  // namespace

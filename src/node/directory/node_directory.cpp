@@ -50,6 +50,7 @@ class NodeDirectory::Implementation {
         key_monitor_(context,
                      [this](bool are_keys_accepted) {
                        has_key_mismatch_ = !are_keys_accepted;
+                       is_unlisted_ |= has_key_mismatch_;
                        set_state(state_);
                      }),
         machine_traffic_(context) {
@@ -66,8 +67,8 @@ class NodeDirectory::Implementation {
   [[nodiscard]] const NodeRegistration& get_registration() const { return registration_; }
 
   [[nodiscard]] bool is_ready() const {
-    return has_joined_ && own_record_.is_active() && !registration_.is_name_taken() &&
-           key_monitor_.are_keys_accepted();
+    return has_joined_ && !is_unlisted_ && own_record_.is_active() &&
+           !registration_.is_name_taken() && key_monitor_.are_keys_accepted();
   }
 
   void set_state(MembershipState state) {
@@ -129,7 +130,7 @@ class NodeDirectory::Implementation {
 
   void send_own_record() {
     registration_.request_cycle();
-    announce_record([] {});
+    announce_record([this] { is_unlisted_ = has_key_mismatch_; });
   }
 
   void announce_record(std::function<void()> finish) {
@@ -262,6 +263,7 @@ class NodeDirectory::Implementation {
   bool has_joined_ = false;  // The node knows its peers, from the store or from the disk.
   bool has_saved_list_ = false;
   bool has_key_mismatch_ = false;
+  bool is_unlisted_ = false;  // From a key mismatch until its end has been announced.
   bool was_registered_ = false;
   bool is_store_available_ = true;  // As the workers know it.
   bool is_publication_scheduled_ = false;
