@@ -13,7 +13,7 @@
 | `OneRequestPerMachineFindsEveryDeletedRecord` | **Weaker** | `PeriodicReportsRestoreEveryRow` allows 5 s in place of 3 s, and has no bound on requests. The outbox sent 655 in 3 s (simulated); the verifier's bound was 18. |
 | `WrongStoreTest`, `UpgradeTest`, `BackupWithoutIdentityTest`, `EveryDeletionOfACopyIsAnEventWithItsProof`, `LateWriteOfARestorationDoesNotCommit`, `CreationWhoseKeysAreDeletedBeforeItsAnswerIsNeverDenied` | Deleted | No identity keys, deletion proofs, claims or detection of restores (A1). |
 | `StoreTroubleTest` | Ported | An alarm is a full store, and delays nothing. The tests of a late alarm report and of a proposal to a silent store are deleted. |
-| `ZonePartitionTest` and `ZoneFailoverTest` with two zones | **Changed layout** | They have a witness-only node. Six of them fail without it. |
+| `ZonePartitionTest` and `ZoneFailoverTest` with two zones | **Changed layout** | They have a witness-only node. Six of them fail without it, as does the former known issue `MatchesWithoutClientsLeaveOneOfTwoZones`. |
 | Three `StalePhaseTest` partitions | Ported | The side that ends the match has a witness. |
 | `PrimaryWithoutStoreTest`, drains of the primary | **Weaker** | The replicas move within 25 s, but the exit waits for the store. |
 | `LastCopyIsDuplicated` | Ported | The store has the result. |

@@ -1,6 +1,5 @@
 // A zone loses the other zones and the clients, but still reaches the store.
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -242,8 +241,6 @@ TEST_P(ZoneFailoverTest, PlayResumesWithoutADeferral) {
 
 INSTANTIATE_TEST_SUITE_P(ZoneCounts, ZoneFailoverTest, testing::Values(2, 3));
 
-using ZonePartitionKnownIssueTest = ZonePartitionTest;
-
 TEST_F(ZonePartitionTest, PlayResumesIfIdleWorkersOfOneZoneArePartitioned) {
   start_matches(/*zone_count=*/1, /*standby_count=*/1);
   remove_players([&](const MatchConfig& match) { return is_faulty(match.primary); });
@@ -285,11 +282,11 @@ TEST_F(ZonePartitionTest, PlayResumesIfAStandbySendsNothingAndItsPrimaryIsSlow) 
   EXPECT_LT(gap_s, 2);
 }
 
-TEST_F(ZonePartitionKnownIssueTest, MatchesWithoutClientsLeaveOneOfTwoZones) {
+TEST_F(ZonePartitionTest, MatchesWithoutClientsLeaveOneOfTwoZones) {
   start_matches(/*zone_count=*/2, /*standby_count=*/1, /*has_players=*/false);
   partition_nodes(Direction::kBoth);
   cluster->run_for(4s);
-  expect_known_failure([&] { EXPECT_EQ(count_available_matches(), kMatchCount); });
+  EXPECT_EQ(count_available_matches(), kMatchCount);
 }
 
 TEST_F(ZonePartitionTest, PlayResumesIfAClientOfAnotherMatchStillReachesTheZone) {

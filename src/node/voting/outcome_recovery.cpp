@@ -8,9 +8,10 @@
 namespace tickwire {
 namespace {
 
-constexpr Duration kRoundInterval = 500ms;
+// Rounds are more frequent after a start, while the node learns which others have restarted too.
+constexpr RetryPolicy kRoundPolicy{.min_delay = 100ms, .max_delay = 500ms};
 constexpr std::size_t kMaxProbesPerRound = 256;
-constexpr RetryPolicy kLocalProbePolicy{.min_delay = 1s, .max_delay = 30s};
+constexpr RetryPolicy kLocalProbePolicy{.min_delay = 100ms, .max_delay = 30s};
 constexpr Duration kStaleRowAge = 3 * kLiveReportInterval;
 // Returning nodes recover their own matches, so few scans need to include the unresolved ones.
 constexpr std::uint64_t kUnresolvedScanPeriod = 8;
@@ -52,7 +53,8 @@ void OutcomeRecovery::run_round() {
       !std::exchange(is_scanning_, true)) {
     scan_stale_rows({}, Random(entropy.draw_id()).draw_bits() % kUnresolvedScanPeriod == 0);
   }
-  context_.scheduler.run_after(context_.draw_delay(kRoundInterval), [this] { run_round(); });
+  context_.scheduler.run_after(kRoundPolicy.draw_delay(context_.get_now() - start_time_, entropy),
+                               [this] { run_round(); });
 }
 
 void OutcomeRecovery::probe_local_matches() {

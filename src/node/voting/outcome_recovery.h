@@ -33,6 +33,7 @@ class OutcomeRecovery {
   ServiceContext& context_;
   VoterRegistry& registry_;
   std::map<Incarnation, ProbeSchedule> schedules_;  // Of the local matches without progress.
+  TimePoint start_time_ = context_.get_now();
   bool is_scanning_ = false;
 };
 
