@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "journal/archive_store.h"
+
 namespace tickwire::test {
 namespace {
 
