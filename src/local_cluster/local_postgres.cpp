@@ -23,11 +23,11 @@ constexpr Duration kProgramTimeout = 120s;
 
 // Debian keeps the programs of each major version outside PATH.
 std::string find_program(const std::string& name) {
-  std::pair<int, std::string> newest(0, name);
+  std::pair<long, std::string> newest(0, name);
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator("/usr/lib/postgresql", error)) {
     if (std::filesystem::exists(entry.path() / "bin/postgres", error)) {
-      newest = std::max(newest, {std::atoi(entry.path().filename().c_str()),
+      newest = std::max(newest, {std::strtol(entry.path().filename().c_str(), nullptr, 10),
                                  (entry.path() / "bin" / name).string()});
     }
   }
@@ -77,7 +77,7 @@ long read_process_field(const std::string& pid, int number) {
   for (int skipped_count = 2; skipped_count < number; ++skipped_count) {
     fields >> field;
   }
-  return std::atol(field.c_str());
+  return std::strtol(field.c_str(), nullptr, 10);
 }
 
 // Each child of a server is in a process group of its own.

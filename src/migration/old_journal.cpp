@@ -54,7 +54,7 @@ std::vector<Entry> read_entries(const FileSystem& files, const std::string& name
   const Bytes bytes = read_whole_file(files, name);
   std::vector<Entry> entries;
   for (ByteReader reader(bytes); auto entry = decode_envelope<Entry>(reader.read_sized_bytes());) {
-    entries.push_back(*std::move(entry));
+    entries.push_back(std::move(*entry));
   }
   return entries;
 }

@@ -15,7 +15,7 @@ class MockServiceIo : public ServiceIo {
   MOCK_METHOD(TimePoint, read_clock, (), (override));
   MOCK_METHOD(void, submit_store_request, (std::uint64_t, StoreRequest), (override));
   MOCK_METHOD(void, submit_archive_task, (std::uint64_t, ArchiveTask), (override));
-  MOCK_METHOD(void, send_local_message, (std::size_t, LocalMessage), (override));
+  void send_local_message(std::size_t /*destination_index*/, LocalMessage /*message*/) override {}
   MOCK_METHOD(void, report_event, (const NodeEvent&), (override));
 };
 
