@@ -137,6 +137,7 @@ void Follower::record_answer() {
 }
 
 void Follower::update_liveness(TimePoint now) {
+  silence_check_time_ = kNever;
   if (!unanswered_since_ || liveness_ >= PeerLiveness::kSilent) {
     return;
   }
@@ -150,6 +151,9 @@ void Follower::update_liveness(TimePoint now) {
     liveness_ = PeerLiveness::kSilent;
   } else if (silence > timeout / 2 + smoothed_round_trip_) {
     liveness_ = PeerLiveness::kOverdue;
+    if (silence < timeout + smoothed_round_trip_) {
+      silence_check_time_ = *unanswered_since_ + timeout + smoothed_round_trip_;
+    }
     // The removal of a standby needs a recent answer of a quorum, whose latency this hides.
     state_->channel.poll_quorum(timeout / 2, now);
   }
@@ -197,7 +201,8 @@ bool Follower::is_sealed_with_backlog() const {
 }
 
 TimePoint Follower::get_next_deadline() const {
-  return std::min(get_probe_time(), seed_sender_ ? seed_sender_->get_next_deadline() : kNever);
+  return std::min({get_probe_time(), silence_check_time_,
+                   seed_sender_ ? seed_sender_->get_next_deadline() : kNever});
 }
 
 TimePoint Follower::get_probe_time() const {

@@ -167,6 +167,7 @@ class Follower {
 
   TimePoint send_time_;
   std::optional<TimePoint> unanswered_since_;
+  TimePoint silence_check_time_ = kNever;
   std::optional<TimePoint> backlog_start_time_;
   int unanswered_probe_count_ = 0;
   bool is_awaited_ = false;

@@ -15,6 +15,21 @@ constexpr double kMinSeedSyncRate = 10e6;
 constexpr Duration kQuorumPollInterval = 1s;
 constexpr Duration kQuorumTimeout = 60s;
 
+// True if the replica's record can neither release a tick nor get a successor. A replica that was
+// cut off finds this when the voters that it knows have been dismissed meanwhile.
+bool is_stalled_permanently(ReplicaState& state) {
+  const VoterMonitor& monitor = state.channel.get_monitor();
+  const auto is_proven_gone = [&](const ReplicaEndpoint& member) {
+    const VoterMonitor::Peer* const peer = monitor.find_peer(member.id);
+    return peer != nullptr && peer->is_proven_gone;
+  };
+  return state.revision == state.voter.get_record().revision &&
+         !monitor.has_quorum(/*counts_self=*/true,
+                             [](const VoterMonitor::Peer& peer) { return !peer.is_proven_gone; }) &&
+         (is_proven_gone(state.config.primary) ||
+          std::ranges::all_of(state.config.standbys, is_proven_gone));
+}
+
 }  // namespace
 
 RoleMachine::RoleMachine(ReplicaOptions options, ReplicaHost& host, Voter& voter, TimePoint now)
@@ -66,14 +81,15 @@ void RoleMachine::stop_if_unresolved(TimePoint now) {
   if (is_final()) {
     return;
   }
-  bool has_timed_out = false;
+  bool has_lost_quorum = false;
   if (state_.revision != 0 && now - state_.release_time >= kQuorumPollInterval) {
     state_.channel.poll_quorum(kQuorumPollInterval, now);
-    has_timed_out =
+    has_lost_quorum =
+        is_stalled_permanently(state_) ||
         std::max({state_.release_time, state_.pause_detector.get_grace_end(),
                   state_.channel.get_monitor().get_answer_time()}) <= now - kQuorumTimeout;
   }
-  if (state_.voter.is_stopped() || has_timed_out) {
+  if (state_.voter.is_stopped() || has_lost_quorum) {
     is_unresolved_ = true;
     discard({StatusCode::kUnavailable, "the match has lost the quorum of its voters"}, now);
   }

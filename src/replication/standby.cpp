@@ -15,6 +15,7 @@ constexpr Duration kCreationStallTimeout = 2s;
 // The time that the first standby leaves the primary to record the end. The second waits twice as
 // long, so that the proposals do not compete.
 constexpr Duration kEndRecordingDelay = 1s;
+constexpr Duration kFirstStreamTimeout = 2s;
 constexpr int kSilencePollCount = 5;  // Per failure timeout.
 constexpr int kNoticeCount = 10;      // The same.
 
@@ -353,7 +354,11 @@ TimePoint Standby::get_next_deadline() const {
 }
 
 bool Standby::is_abandoned(TimePoint now) const {
-  return seeder_ && now - primary_.get_message_time() >= kUnreachableTimeout &&
+  // Each stream message carries the seeder's record until this spare has acknowledged one.
+  const bool may_be_listed = state_.revision != 0 || (seeder_ && seeder_->revision == 0);
+  return seeder_ &&
+         now - primary_.get_message_time() >=
+             (may_be_listed ? kUnreachableTimeout : kFirstStreamTimeout) &&
          now >= state_.pause_detector.get_grace_end() &&
          (state_.revision == 0 ? !state_.is_registering() : state_.channel.has_answered_since(now));
 }

@@ -9,6 +9,8 @@ namespace tickwire::replication {
 namespace {
 
 constexpr Duration kCheckInterval = 250ms;
+// For a match with all voters, which only a change of the cluster's zones can improve.
+constexpr Duration kCompleteCheckInterval = 15s;
 constexpr Duration kMinSearchBackoff = 100ms;
 constexpr Duration kMaxSearchBackoff = 1s;
 constexpr Duration kExclusionTime = 500ms;
@@ -31,7 +33,9 @@ void WitnessSelector::repair_witnesses(TimePoint now) {
   if (!select_witnesses(proposal, now)) {
     check_time_ = wait_end_time_;
   } else if (proposal.witnesses == state_.config.witnesses) {
-    check_time_ = now + kCheckInterval;
+    const bool is_complete =
+        proposal.count_voters() == kMaxVoterCount && search_backoff_ == Duration::zero();
+    check_time_ = now + (is_complete ? kCompleteCheckInterval : kCheckInterval);
   } else {
     check_time_ = now;
     if (state_.channel.poll_quorum(state_.options.failure_timeout, now)) {

@@ -1,5 +1,5 @@
-// Runs the replicas of a match through faults, while it corrupts their messages and their record
-// in the store. Corrupt input may end the match, but must not crash a replica or make it spin.
+// Runs the replicas of a match through faults, while it corrupts their messages and their
+// records. Corrupt input may end the match, but must not crash a replica or make it spin.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "support/replica_cluster.h"
@@ -34,17 +34,24 @@ void corrupt_record(FuzzedDataProvider& input, ReplicaCluster& cluster) {
     std::swap(config.primary, config.standbys.back());
   }
   config.term += input.ConsumeIntegralInRange(-1, 1);
-  std::string record = format_match_config(config);
+  if (cluster.voters.empty()) {
+    return;
+  }
+  const VoterId id = std::next(cluster.voters.begin(), input.ConsumeIntegralInRange<std::ptrdiff_t>(
+                                                           0, std::ssize(cluster.voters) - 1))
+                         ->first;
+  Bytes bytes = encode_voter_message(
+      {config.incarnation, 0, id, cluster.records.size() + 1, config, RecordNotice{}});
   if (input.ConsumeBool()) {
-    mutate_bytes(input, record);
+    mutate_bytes(input, bytes);
   }
-  if (const Result<MatchConfig> parsed = parse_match_config(record); parsed.is_ok()) {
-    check(parse_match_config(format_match_config(*parsed)).is_ok(), "a record cannot be rewritten");
+  if (VoterMessage message; decode_voter_message(bytes, message)) {
+    cluster.run_on_voter(id, 0s, [&cluster, message](Voter& voter) {
+      voter.handle_message({}, message, cluster.now);
+      check(decode_match_record(encode_match_record(voter.get_record())).is_ok(),
+            "an adopted record cannot be read back");
+    });
   }
-  const std::string key = get_match_key(ReplicaCluster::kMatchId);
-  const std::vector<StoreEntry> entries = cluster.store.execute({.key = key}).entries;
-  cluster.store.execute({StoreRequest::Kind::kCompareAndSwap, key, record,
-                         entries.empty() ? 0 : entries.front().revision});
 }
 
 void run_step(FuzzedDataProvider& input, ReplicaCluster& cluster, int& message_countdown) {

@@ -41,7 +41,7 @@ TEST_F(DeposedPrimaryTest, ReleasesNothingForAnEndedRecordThatDoesNotListIt) {
   ended.phase = MatchPhase::kEnded;
   deliver_message(deposed, match.config.primary.worker,
                   {.sender = match.config.primary.id,
-                   .revision = match.get_primary().replica.get_revision(),
+                   .revision = match.get_primary().replica.get_revision() + 1,
                    .config = ended,
                    .body = ConfigNotice{}});
   EXPECT_EQ(deposed.replica.get_role(), ReplicaRole::kDiscarded);
@@ -50,10 +50,10 @@ TEST_F(DeposedPrimaryTest, ReleasesNothingForAnEndedRecordThatDoesNotListIt) {
 }
 
 TEST(SharedMachineTest, TakeoverDoesNotListASpareBesideAStandbyThatReturns) {
-  RunningMatch match({.machine_count = 4});
-  const int candidate_machine = match.get_standby_machine(0);
+  RunningMatch match;
+  match.machines[match.get_witness_machine(1)].accepts_replicas = false;
   const int peer_machine = match.get_standby_machine(1);
-  const int free_machine = 1 + 2 + 3 - candidate_machine - peer_machine;
+  const int free_machine = match.get_witness_machine(0);
   match.machines[free_machine].worker.machine = match.machines[peer_machine].worker.machine;
   match.isolate_machine(peer_machine, true);
   match.machines[peer_machine].can_reach_voters = false;

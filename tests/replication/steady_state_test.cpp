@@ -298,6 +298,10 @@ TEST(EndTest, MatchEndsOnlyOnceItsLastFrameIsSaved) {
   EXPECT_EQ(match.config.phase, MatchPhase::kEnded);
   EXPECT_EQ(match.config.term, 1);
   EXPECT_EQ(match.config.min_tick, match.final_tick);
+  EXPECT_EQ(match.published_phase, MatchPhase::kRunning);
+
+  match.run_for(400ms);  // The fsync of the final record.
+  EXPECT_EQ(match.published_phase, MatchPhase::kEnded);
   EXPECT_TRUE(match.hosts.empty());
 }
 

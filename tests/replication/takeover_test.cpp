@@ -331,6 +331,7 @@ TEST(DetectionTest, TakeoverCostsOneBallot) {
 TEST(DetectionTest, ReplicasThatWerePausedTogetherReportNoFailure) {
   for (const int standby_count : {1, 2}) {
     RunningMatch match({.standby_count = standby_count});
+    match.ballot_message_count = 0;
     for (int machine = 0; machine < match.options.machine_count; ++machine) {
       match.pause_machine(machine, machine == 0 ? 1030ms : 1s);
     }
@@ -385,7 +386,7 @@ TEST(AbortTest, StandbyThatWasIsolatedDuringAQuorumOutageDoesNotAbortAHealthyMat
   RunningMatch match;
   const int machine = match.get_standby_machine(0);
   match.can_vote = false;
-  match.machines[machine].unreachable_machines = {0, 1, 2, 3, 4};
+  match.machines[machine].unreachable_machines = {0, match.get_standby_machine(1)};
   match.machines[0].unreachable_machines = {machine};
   match.run_for(15s);
   match.machines[0].can_reach_voters = false;
