@@ -77,7 +77,15 @@ TEST_F(ApiTest, EveryRequestAndResponseSurvivesTheRoundTrip) {
   const MatchSpec spec{"m:1", "b", ~0ULL, 8, 2, 30, 1, {{"a", true}, {"b", 0.1}, {"c", "é\n"}},
                        true};
   const SavedEvent event{{5, 6, {65535}, Bytes(4, std::byte{0xfb})}, Audience::of_group(3)};
-  const WorkerStatus worker{replica.worker, "b", WorkerHealth{true, {1, 2, 3, 4, 0.5, 0.25, 20}}};
+  const WorkerStatus worker{replica.worker, "b",
+                            WorkerHealth{true,
+                                         {.primary_count = 1,
+                                          .standby_count = 2,
+                                          .session_count = 3,
+                                          .unprotected_match_count = 4,
+                                          .load = 0.5,
+                                          .spare_capacity = 0.25,
+                                          .snapshot_rate_limit = 20}}};
 
   expect_round_trip(CreateMatchRequest{spec}, {.body = MatchStatus{summary, progress}});
   expect_round_trip(GetMatchRequest{".."}, {.body = MatchStatus{summary}});
@@ -312,8 +320,8 @@ TEST_F(ApiTest, RefusedCertificateLeavesPendingRequestsAlone) {
 }
 
 TEST_F(ApiTest, RenewedCertificateServesNewConnectionsAndClosesNone) {
-  const TemporaryDirectory directory;
-  const std::filesystem::path path = directory.get_path();
+  const auto directory = *TemporaryDirectory::create();
+  const std::filesystem::path path = directory->get_path();
   const auto create_identity = [&](const std::string& name) {
     EXPECT_TRUE(create_local_certificate(path, name + "-ca", "").is_ok());
     EXPECT_TRUE(create_local_certificate(path, name, name + "-ca").is_ok());
