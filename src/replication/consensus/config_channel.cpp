@@ -98,20 +98,20 @@ void ConfigChannel::propose(MatchConfig proposal, TimePoint now) {
   proposal_ = std::move(proposal);
 }
 
-// A record without a live majority could never be replaced. So a witness whose failure has not been
-// detected yet stays only if the other voters do not need it.
+// A record without a live majority could never be replaced. So witnesses whose answer is missing
+// stay only as a minority. They are not all removed, because the proposer's link may be the cause.
 void ConfigChannel::remove_unresponsive_witnesses(MatchConfig& proposal, TimePoint now) const {
   std::vector<VoterEndpoint>& witnesses = proposal.witnesses;
   std::erase_if(witnesses, [&](const VoterEndpoint& witness) {
-    return monitor_.get_liveness(witness.id, now) >= PeerLiveness::kSilent;
+    return monitor_.get_liveness(witness.id, now) == PeerLiveness::kTerminated;
   });
   remove_surplus_witnesses(proposal, kMaxVoterCount);
-  const auto is_overdue = [&](const VoterEndpoint& witness) {
-    return monitor_.get_liveness(witness.id, now) == PeerLiveness::kOverdue;
+  const auto is_unresponsive = [&](const VoterEndpoint& witness) {
+    return monitor_.get_liveness(witness.id, now) != PeerLiveness::kResponsive;
   };
   while (!proposal.is_majority(proposal.count_voters() -
-                               std::ranges::count_if(witnesses, is_overdue))) {
-    witnesses.erase(std::ranges::find_if(witnesses, is_overdue));
+                               std::ranges::count_if(witnesses, is_unresponsive))) {
+    witnesses.erase(std::ranges::find_if(witnesses, is_unresponsive));
   }
 }
 
