@@ -164,7 +164,7 @@ TEST_F(AbortTest, NodesThatWereIsolatedThemselvesAbortNothingWhenTheyReturn) {
   for (const Duration duration : {11s, 12s, 13s, 14s}) {
     // They have read the record, and are probing its members.
     set_member_conditions({.is_paused = true});
-    call<MatchStatus>(GetMatchRequest{"m"}, find_uninvolved_node(match));
+    std::ignore = get_error(GetMatchRequest{"m"}, find_uninvolved_node(match));
     set_other_conditions({.is_partitioned = true});
     set_member_conditions({});
     cluster->run_for(duration);
@@ -219,8 +219,10 @@ TEST_F(AbortTest, DivergedStandbyArchivesTheEventsThatItHasJournaled) {
   ASSERT_TRUE(
       cluster->run_until([&] { return count_events(NodeEventKind::kStandbyDiverged) > 0; }, 1s));
   cluster->find_node(match.primary.worker.node).wipe_disk();
-  cluster->run_for(15s);
-  ASSERT_EQ(read_record().phase, MatchPhase::kAborted);
+  // The standby is one of two voters, so it stops after a minute without a quorum.
+  cluster->run_for(1min + 15s);
+  ASSERT_EQ(call<MatchResult>(GetResultRequest{"m"}, find_running_node()).phase,
+            MatchPhase::kUnresolved);
   expect_delivered_events_in_result();
 }
 

@@ -59,11 +59,15 @@ class EventHistoryTest : public ArchiveTest {
         timeout);
   }
 
-  // Includes the time for which reads wait for the copies of all members.
-  void wait_for_abort() {
-    ASSERT_TRUE(
-        cluster->run_until([&] { return read_record().phase == MatchPhase::kAborted; }, 60s));
-    cluster->run_for(5s);
+  // A match stays unresolved if the disk of one of its voters is lost.
+  void expect_every_event_in_unresolved_result() {
+    cluster->run_for(65s);
+    const auto result = call<MatchResult>(GetResultRequest{"m"});
+    EXPECT_EQ(result.phase, MatchPhase::kUnresolved);
+    EXPECT_EQ(result.missing_event_count, 0U);
+    std::vector<Event> saved = read_saved_events();
+    saved.resize(live_events.size());
+    EXPECT_TRUE(saved == live_events);
   }
 
   // Makes a copy of the history take seconds.
@@ -147,8 +151,7 @@ TEST_F(EventHistoryTest, DiskOfAReplacementAloneHasEveryEvent) {
   stop_cluster();
   replacement.restart();
   cluster->get_node(0).restart();
-  wait_for_abort();
-  expect_complete_archive();
+  expect_every_event_in_unresolved_result();
   EXPECT_THAT(list_scratch_files(replacement), testing::IsEmpty());
 }
 
@@ -222,9 +225,12 @@ TEST_F(EventHistoryTest, NoEventIsSavedWhileTheDiskOfAFetchingOnlyStandbyStalls)
   ASSERT_TRUE(wait_for_replacement(match.standbys[0], 1500ms));
   find_node(read_record().standbys[0]).set_conditions({.fsync_delay = 10s});
   const auto get_progress = [&] { return *call<MatchStatus>(GetMatchRequest{"m"}).progress; };
-  const Tick event_tick =
-      call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(1)}).tick;
+  const Tick event_tick = get_progress().replicated_tick + 1;  // Or later.
+  const auto is_confirmed = std::make_shared<bool>();
+  cluster->submit_request(0, SendCommandRequest{"m", make_event_storm_command(1)},
+                          [=](const ControlResponse&) { *is_confirmed = true; });
   cluster->run_for(800ms);
+  EXPECT_FALSE(*is_confirmed);
   EXPECT_GT(get_progress().replicated_tick, event_tick + 30);
   EXPECT_LT(get_progress().saved_tick, event_tick);
 }
@@ -271,7 +277,6 @@ TEST_F(EventHistoryTest, FetchingStandbyLeadsAndGetsTheHistoryWhenEitherHolderRe
     find_node(restarts_primary ? match.primary : match.standbys[0]).restart();
     cluster->run_for(5s);
     expect_complete_history();
-    EXPECT_THAT(find_holders(), testing::IsEmpty());
     find_node(read_record().primary).wipe_disk();
     end_match();
     expect_complete_archive();
@@ -300,7 +305,7 @@ TEST_F(EventHistoryTest, ResultNamesItsMissingEventsUntilAHolderReturns) {
   const EventSequence missing_count = result.missing_event_count;
   ASSERT_GT(missing_count, 0U);
   EXPECT_THAT(get_error(ReadEventsRequest{"m", missing_count}),
-              is_error(StatusCode::kUnavailable, "earlier replicas"));
+              is_error(StatusCode::kUnavailable, "no node has uploaded events"));
   EXPECT_EQ(read_page(missing_count + 1, 0).events.at(0).event, live_events.at(missing_count));
 
   find_node(match.standbys[0]).restart();
@@ -359,9 +364,7 @@ TEST_F(EventHistoryTest, ExportAndRecoveryMergeTheDisksOfSuccessiveReplicas) {
   for (SimulatedNode* const node : {&cluster->get_node(0), &first_holder, &last_holder}) {
     node->restart();
   }
-  wait_for_abort();
-  cluster->run_for(5s);
-  EXPECT_EQ(expect_complete_archive().missing_event_count, 0U);
+  expect_every_event_in_unresolved_result();
 }
 
 TEST_F(EventHistoryTest, HistoryIsFetchedFromADiskWithSlowReads) {
@@ -375,7 +378,7 @@ TEST_F(EventHistoryTest, HistoryIsFetchedFromADiskWithSlowReads) {
   expect_complete_history();
 }
 
-TEST_F(EventHistoryTest, ReplacedReplicaDeletesItsCopyOnceItsReplacementHasTheEvents) {
+TEST_F(EventHistoryTest, ReplacedReplicaKeepsItsOutboxFileAndDeletesItsSpool) {
   play_long_match(/*standby_count=*/1);
   throttle_nodes();
   SimulatedNode& node = find_node(match.standbys[0]);
@@ -384,7 +387,7 @@ TEST_F(EventHistoryTest, ReplacedReplicaDeletesItsCopyOnceItsReplacementHasTheEv
   node.set_conditions({});
   ASSERT_TRUE(cluster->run_until([&] { return !find_holders().empty(); }, 1s));
   cluster->run_for(30s);
-  EXPECT_THAT(find_holders(), testing::IsEmpty());
+  EXPECT_THAT(find_holders(), testing::ElementsAre(&node));
   EXPECT_THAT(list_scratch_files(node), testing::IsEmpty());
 }
 

@@ -173,20 +173,28 @@ class OneStandbyTest : public FailoverTest {
 
 TEST_F(OneStandbyTest, StandbyThatWasListedWithoutNotificationTakesOver) {
   start_replacing_standby(4, /*waits_for_proposal=*/true);
-  get_node(match.primary).set_conditions({.blocks_cluster_input = true});
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return !cluster->get_record(kMatchId).config.has_member(match.standbys.at(0).id); },
+      1s));
+  get_node(match.primary)
+      .set_conditions({.blocks_cluster_input = true, .blocks_cluster_output = true});
+  SimulatedNode& standby = get_node(cluster->get_record(kMatchId).config.standbys.at(0));
+  standby.set_conditions({.blocks_cluster_input = true});
+  cluster->run_for(20ms);
+  standby.set_conditions({});
   EXPECT_TRUE(cluster->run_until([&] { return count_events(kPrimaryChanged) == 1; }, 1500ms));
 }
 
-TEST_F(OneStandbyTest, StandbyThatIsGoneIsReplacedOnItsOwnWorker) {
+TEST_F(OneStandbyTest, MatchIsProtectedAfterALongPauseDuringASeeding) {
   start_replacing_standby(2, /*waits_for_proposal=*/false);
-  // The spare acknowledges frames, and discards itself during the pause. The primary then lists it.
+  // The spare acknowledges frames before the pause, and is listed after it.
   cluster->run_for(25ms);
   SimulatedNode& primary = get_node(match.primary);
   primary.set_conditions({.is_paused = true});
   cluster->run_for(12s);
   primary.set_conditions({});
   cluster->run_for(2s);
-  EXPECT_EQ(count_events(kStandbySeeded), 2);
+  EXPECT_EQ(count_events(kStandbySetComplete), 1);
   EXPECT_EQ(primary.get_worker_stats().unprotected_match_count, 0U);
 }
 
@@ -279,7 +287,7 @@ class CrashDuringPartitionTest : public FailoverTest {
 
   // Cuts the primary of the first match off, and sends it a crashing command `delay` later.
   void crash_isolated_primary(Duration delay) {
-    start_cluster({.cluster = {.node_count = 4, .threads_per_node = 2}});
+    start_cluster({.cluster = {.node_count = 4, .witness_node_count = 1, .threads_per_node = 2}});
     MatchSpec spec = make_test_spec(kMatchId);
     spec.allows_fault_injection = true;
     match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
@@ -373,8 +381,10 @@ TEST_F(FailoverTest, LoneStandbyLeadsWithinASecondWhileStoreRequestsAreLost) {
         {.seed = seed, .cluster = {.node_count = 3}, .simulation = {.store_timeout_percent = 15}});
     MatchSpec spec = make_test_spec(kMatchId);
     spec.standby_count = 1;
-    match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
-    get_node(match.primary).kill();
+    for (int attempt = 1; !get_error(CreateMatchRequest{spec}).is_ok(); ++attempt) {
+      ASSERT_LT(attempt, 10) << seed;
+    }
+    get_node(cluster->get_record(kMatchId).config.primary).kill();
     EXPECT_TRUE(cluster->run_until([&] { return count_events(kPrimaryChanged) > 0; }, 1s)) << seed;
   }
 }
@@ -507,17 +517,22 @@ TEST_F(FailoverTest, HandoverOfAHeavyGameWaitsForAStandbyThatHasAllClients) {
 }
 
 TEST_F(FailoverTest, SpareOfADeadPrimaryDoesNotFillTheWorkerThatItsSuccessorNeeds) {
-  start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 10ms});
+  start_cluster({.cluster = {.node_count = 3, .witness_node_count = 2}, .extra_tick_cost = 10ms});
   MatchSpec spec = make_test_spec(kMatchId);
   spec.standby_count = 1;
   match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
   cluster->run_for(1s);
-  cluster->get_store().set_member_state(0, StoreMemberState::kKilled);
   get_node(match.standbys.at(0)).set_conditions({.is_paused = true});
-  cluster->run_for(500ms);
-  get_node(match.primary).kill();
+  // The primary has no quorum with which to list its spare.
+  for (const bool is_paused : {true, false}) {
+    cluster->get_node(3).set_conditions({.is_paused = is_paused});
+    cluster->get_node(4).set_conditions({.is_paused = is_paused});
+    if (is_paused) {
+      cluster->run_for(500ms);
+      get_node(match.primary).kill();
+    }
+  }
   get_node(match.standbys.at(0)).set_conditions({});
-  cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
   EXPECT_TRUE(cluster->run_until([&] { return count_events(kPrimaryChanged) > 0; }, 3s));
   EXPECT_EQ(count_events(kMatchRefused), 0);
 }

@@ -136,7 +136,7 @@ TEST_F(GameCrashTest, CreationWithSettingsThatLoadedBeforeCostsOneNode) {
 
 TEST_F(GameCrashTest, CreationWhoseLoadsAreKilledCostsTwoNodes) {
   EXPECT_THAT(create_match_with_killed_loads(),
-              is_error(StatusCode::kInternal, "stopped while loading"));
+              is_error(StatusCode::kUnavailable, "do not answer"));
   EXPECT_EQ(count_stopped_nodes(), 2);
 }
 

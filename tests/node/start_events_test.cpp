@@ -1,5 +1,4 @@
 // The events of Game::start have tick 0, which is also the saved tick before any fsync.
-#include "journal/outbox_file.h"
 #include "node/cluster_fixture.h"
 
 namespace tickwire::test {
@@ -42,7 +41,7 @@ class InterruptedCreationTest : public ClusterTest,
   }
 };
 
-TEST_P(InterruptedCreationTest, LeavesNoFileAndNoError) {
+TEST_P(InterruptedCreationTest, LeavesTheIdUsableAndLogsNoError) {
   const auto [is_id_taken, do_spares_survive] = GetParam();
   game = make_test_game<StartEventGame>();
   start_cluster({.cluster = {.node_count = 6}});
@@ -83,11 +82,11 @@ TEST_P(InterruptedCreationTest, LeavesNoFileAndNoError) {
     node->restart();
   }
   cluster->run_for(20s);
-  EXPECT_EQ(count_events(NodeEventKind::kResultDeleted), std::ssize(killed_nodes));
   EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 0);
-  for (SimulatedNode* node : replica_nodes) {
-    EXPECT_THAT(*list_outbox_files(node->get_disk()), testing::IsEmpty());
-  }
+  // Surviving standbys complete the creation.
+  EXPECT_EQ(get_error(GetMatchRequest{"m"}).get_code(),
+            is_id_taken || do_spares_survive ? StatusCode::kOk : StatusCode::kNotFound);
+  EXPECT_TRUE(call<MatchStatus>(CreateMatchRequest{make_test_spec("m")}).progress.has_value());
 }
 
 INSTANTIATE_TEST_SUITE_P(All, InterruptedCreationTest,
