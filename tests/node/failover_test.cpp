@@ -83,6 +83,9 @@ TEST_F(FailoverTest, StandbyWithOneFlippedBitIsPromotedOnlyAfterTheFullState) {
   game = make_test_game<BitFlipGame>();
   BitFlipGame::faulty_instance = 0;
   SimulatedClient& player = start_playing();
+  // The first 60 ticks are state frames, which a standby does not simulate.
+  ASSERT_TRUE(
+      cluster->run_until([&] { return player.get_client().get_view().get_tick() > 60; }, 1s));
   // The standby that was seeded last is the newest instance.
   BitFlipGame::faulty_instance = BitFlipGame::instance_count;
   ASSERT_TRUE(cluster->run_until([&] { return count_events(kStandbyDiverged) == 1; }, 50ms));
