@@ -15,7 +15,7 @@ No seed changed. "Weaker" marks a test that asserts less than before.
 | `FailoverKnownIssueTest`, three store faults | Pass, as `FailoverWithoutStoreTest` | |
 | `FailoverTest.PromotionThatIsEightSecondsLate*`, `MatchThatCatchesUp*`, `CatchUpLead*`, `SpareOfADeadPrimary*` | Ported | Paused witnesses delay the decision, in place of a paused store. |
 | `FailoverTest.LoneStandbyLeads*` | Ported | The set-up repeats the creation, which lost store requests can now fail. |
-| `FailoverTest.StandbyWithOneFlippedBit*` | Ported | The set-up waits for the first input frame, which it had reached by chance. |
+| `FailoverTest.StandbyWithOneFlippedBit*` | **Set-up timeout raised** | It waits for the first input frame, and then for the divergence for one standby batch (125 ms). The former 50 ms depended on the phase of that batch. |
 | `CrashDuringPartitionTest` | Weaker: one witness-only node added | Three voters do not survive the loss of two of four machines. |
 | `OneStandbyTest.StandbyThatWasListedWithoutNotification*` | Ported; weaker | The cut follows the decision. A cut between proposal and decision now leaves the match without a standby. |
 | `OneStandbyTest.StandbyThatIsGoneIsReplaced*` | Weaker, as `MatchIsProtectedAfterALongPause*` | The spare now outlives the pause, so nothing is replaced. |

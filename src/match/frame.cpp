@@ -273,6 +273,7 @@ Status decode_frame(ByteSpan bytes, Frame& frame) {
   frame.is_catching_up = (flags & kCatchingUpFlag) != 0;
   frame.has_end_request = (flags & kEndRequestFlag) != 0;
   frame.is_last = header.is_last;
+  frame.has_backend_request = header.has_backend_request;
   read_values(reader, frame.first_event, frame.seat_changes, frame.backend_commands);
   if (!frame.backend_commands.empty() && bytes.front() >= std::byte{3}) {
     read_command_receipts(reader, frame);

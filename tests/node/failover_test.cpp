@@ -1,5 +1,6 @@
 // Whole workers and clients through divergence, late promotions, returning primaries and drains.
 #include "node/cluster_fixture.h"
+#include "node/replica/standby_batch.h"
 #include "test_support/fault_commands.h"
 
 namespace tickwire::test {
@@ -88,7 +89,8 @@ TEST_F(FailoverTest, StandbyWithOneFlippedBitIsPromotedOnlyAfterTheFullState) {
       cluster->run_until([&] { return player.get_client().get_view().get_tick() > 60; }, 1s));
   // The standby that was seeded last is the newest instance.
   BitFlipGame::faulty_instance = BitFlipGame::instance_count;
-  ASSERT_TRUE(cluster->run_until([&] { return count_events(kStandbyDiverged) == 1; }, 50ms));
+  ASSERT_TRUE(cluster->run_until([&] { return count_events(kStandbyDiverged) == 1; },
+                                 StandbyBatch::kMaxDelay));
   get_node(match.primary).kill();
   cluster->run_for(1s);
 
