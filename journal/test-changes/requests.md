@@ -6,11 +6,12 @@
 | `ApiKnownIssueTest.ConnectionSurvivesAFloodBeforeItsFirstRequest` | Now passing, changed trigger | Eviction is per source address, so the backend connects from another address than the flood. A flood from the backend's own address still closes it. |
 | `ApiTest.BadBodyGetsASpecificError`, `NullCountsAsAbsent...`, `OpenApiTest.DescribesTheWholeLife...` | Ported | `match_id` is optional, and an unknown build gives 400. |
 | `BackendRequestsTest.EveryNodeIssuesTokensWhileAFailoverWaitsForTheStore` | Ported | `...DuringAFailoverWithoutTheStore`: the client must now get its view during the outage. The match no longer stalls, so the refusal after a stall is gone. |
+| `BackendRequestsTest.EndIsNotConfirmedForAMatchThatIsThenAborted` | Ported | The same partition now leaves the replicas a majority: `EndThatAPartitionedMajorityHasConfirmedStays`. |
 | `RequestAnswersTest.LargeFleetLooksForLostMatchesSoonAfterItsStart` | Ported | It observes `StoreListStaleMatches`. |
 | `ListingTest.OnlyALongPageIsParsedByABackgroundTask` | Deleted | Listings no longer run on a tick thread. |
 | `StaleWriteTest.CreationSucceedsAfterARefusedAttempt`, `StaleWriteKnownIssueTest` | Ported; now passing | No marker refuses an insert. `CreationSucceedsAfter...` loses the request, loses the response, or delays the request. |
 | `StaleWriteTest`: `StandbyKeepsAnAcknowledgementAt...` (2), `DelayedAcknowledgement...`, `FirstAttemptOfATakeover...` | Deleted | etcd's revisions. `DelayedRequestsKeepAnAcknowledgement` replays every request. |
-| `EventPageTest`: `JoinedPageEndsAtTheLimit`, `JoinedPageEndsAtTheSizeLimit`, `PageIsShortAndNotTheLast...` | Ported | Only a running match's pages cross a peer link, so they throttle its primary, at the same rates. |
+| `EventPageTest`: `JoinedPageEndsAtTheSizeLimit`, `PageIsShortAndNotTheLast...` | Ported | Only a running match's pages cross a peer link, so they throttle its primary. The second uses 500 kbit/s without delay: at 100 kbit/s and 60 ms, which replication also needs, the read gives `unavailable`. Its old trigger is in `PageOfAFinishedMatchIsFull...`. |
 | `LastPageTest` (3), `LostLongestCopyTest` (2), `LastPageKnownIssueTest` (3) | Merged | The same abort and losses now change no answer: `LossOfTheLongestCopyChangesNeither...`. The alarm case went with reads that write. `PageIsNotTheLastWhileOtherNodes...` covers missing uploads. |
 | `StandaloneTest.AcknowledgementDeletesTheFile...`, `RestartOnAFullDisk...`, `AcknowledgedResultIsNotRebuilt...` | Ported | SQLite outlives the process, files stay for the retention, and the origins file is gone. |
 | `StandaloneTest.Rebuild...` (2), `StandaloneLostCopyTest` (5) | Deleted | No read opens a file, and a restart frees no id. See `ResultAndAcknowledgementNeedNoFileAfterTheUpload`. |

@@ -326,7 +326,7 @@ TEST_F(BackendRequestsTest, KickAndEndDisconnectWithTheirReasons) {
               is_error(StatusCode::kFailedPrecondition, "ended"));
 }
 
-TEST_F(BackendRequestsTest, EndIsNotConfirmedForAMatchThatIsThenAborted) {
+TEST_F(BackendRequestsTest, EndThatAPartitionedMajorityHasConfirmedStays) {
   const MatchSummary match = create_match("m");
   const auto set_member_conditions = [&](const NodeConditions& conditions) {
     for (const ReplicaEndpoint& member : {match.primary, match.standbys[0], match.standbys[1]}) {
@@ -338,15 +338,14 @@ TEST_F(BackendRequestsTest, EndIsNotConfirmedForAMatchThatIsThenAborted) {
     ++primary_index;
   }
   set_member_conditions({.is_partitioned = true});
-  EXPECT_THAT(get_error(EndMatchRequest{"m"}, primary_index),
-              is_error(StatusCode::kUnavailable, "not recorded"));
+  const Tick last_tick = call<AppliedTick>(EndMatchRequest{"m"}, primary_index).tick;
 
-  call<MatchStatus>(GetMatchRequest{"m"}, find_uninvolved_node(match));
+  const int node_index = find_uninvolved_node(match);
+  EXPECT_EQ(get_error(GetMatchRequest{"m"}, node_index).get_code(), StatusCode::kUnavailable);
   cluster->run_for(20s);
   set_member_conditions({});
   cluster->run_for(2s);
-  EXPECT_THAT(get_error(EndMatchRequest{"m"}, primary_index),
-              is_error(StatusCode::kFailedPrecondition, "aborted"));
+  EXPECT_EQ(call<AppliedTick>(EndMatchRequest{"m"}, node_index).tick, last_tick);
 }
 
 TEST_F(BackendRequestsTest, ExceptionEndsOnlyItsMatch) {

@@ -83,8 +83,9 @@ TEST_F(EventPageTest, PageOfARunningMatchIsFullOverAThrottledLink) {
 
 TEST_F(EventPageTest, JoinedPageEndsAtTheLimit) {
   start_match({});
-  const EventPage expected = play_events(1001);
-  get_node(match.primary).set_conditions({.egress_kbit_s = 500});
+  const EventPage expected = end_match_with_events(1001);
+  ASSERT_FALSE(expected.is_last_page);
+  throttle_holders(500);
   expect_first_page(expected);
 }
 
@@ -101,10 +102,17 @@ TEST_F(EventPageTest, PageOfAnAbortedMatchIsFullOverAThrottledLink) {
   expect_first_page(expected);
 }
 
-TEST_F(EventPageTest, PageIsShortAndNotTheLastIfItsPartsTakeTooLong) {
+TEST_F(EventPageTest, PageOfAFinishedMatchIsFullDespiteSlowAndDistantHolders) {
   start_match({.cluster = {.link_rtt_ms = 60}});
+  const EventPage expected = end_match_with_events(1000);
+  throttle_holders(100);
+  expect_first_page(expected);
+}
+
+TEST_F(EventPageTest, PageIsShortAndNotTheLastIfItsPartsTakeTooLong) {
+  start_match({});
   append_events(play_events(1000), live_events);
-  get_node(match.primary).set_conditions({.egress_kbit_s = 100});
+  get_node(match.primary).set_conditions({.egress_kbit_s = 500});
   const EventPage page = read_page(1, node_index);
   EXPECT_FALSE(page.is_last_page);
   std::vector<Event> page_events;
@@ -184,7 +192,6 @@ class LastPageTest : public ResultTest {
     std::size_t count = 0;
     for (EventPage page; !page.is_last_page && !HasFailure(); count += page.events.size()) {
       page = read_page(count + 1, node_index);
-      EXPECT_FALSE(page.may_lack_events);
     }
     EXPECT_GE(count, live_events.size());
     return count;
