@@ -123,7 +123,10 @@ void probe_quorum(ServiceContext& context, const PublishedRecord& record,
         if (reply) {
           probe->voters.push_back(*reply);
         }
-        return has_later_record() || (probe->is_current() && !probe->is_stalled());
+        return has_later_record() ||
+               (probe->is_current() &&
+                std::ranges::any_of(probe->voters, &VoterDescription::has_replica,
+                                    &ProbedVoter::description));
       });
 }
 

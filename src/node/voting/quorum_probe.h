@@ -29,8 +29,8 @@ struct QuorumProbe {
   [[nodiscard]] bool has_all_entries() const;
 };
 
-// Follows later records, and ends as soon as one is final or current. Calls `callback` once, before
-// returning if `record` is final.
+// Follows later records, and ends as soon as one is final, or is current and has a live replica.
+// Calls `callback` once, before returning if `record` is final.
 void probe_quorum(ServiceContext& context, const PublishedRecord& record,
                   const Callback<const QuorumProbe&>& callback);
 
