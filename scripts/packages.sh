@@ -16,7 +16,7 @@ BUILD_PACKAGES=(
 
 # shellcheck disable=SC2034
 TEST_PACKAGES=(
-  clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19
+  clang-format-19 clang-tidy-22 libclang-rt-19-dev libclang-rt-22-dev llvm-19
   git
   ethtool iproute2 tayga
   openssl prometheus python3-jsonschema

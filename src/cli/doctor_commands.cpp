@@ -9,7 +9,7 @@ namespace {
 
 struct DoctorArguments {
   NodeOptions options;
-  std::string user = "tickwire";
+  std::optional<std::string> user;
   bool prints_json = false;
 };
 
@@ -51,7 +51,8 @@ void add_doctor_commands(CommandLine& command_line) {
       "Example: tickwire doctor --config /etc/tickwire/node.toml");
   arguments->options.add_to_command(command);
   command.add_option("--user", arguments->user,
-                     "The node's user. As root, checks that it can read the node's files");
+                     "The node's user or uid (default: tickwire). As root, checks that it can read "
+                     "the node's files");
   command.add_flag("--json", arguments->prints_json, "Print the findings as JSON");
 }
 

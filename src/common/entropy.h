@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cstring>
 
 #include "tickwire/random.h"
@@ -17,11 +19,11 @@ class EntropySource {
 
   // Returns 64 random bits, never 0, so that 0 can mean "none".
   std::uint64_t draw_id() {
-    std::uint64_t id = 0;
-    while (id == 0) {
-      fill_bytes(std::as_writable_bytes(std::span(&id, 1)));
+    std::array<std::byte, sizeof(std::uint64_t)> bytes{};
+    while (std::bit_cast<std::uint64_t>(bytes) == 0) {
+      fill_bytes(bytes);
     }
-    return id;
+    return std::bit_cast<std::uint64_t>(bytes);
   }
 };
 

@@ -84,6 +84,13 @@ TEST_F(DeploymentTest, ManualCreatesEveryFileOfTheExampleConfigurationAndReaches
   })) << *read_file(get_path("node.log"));
 }
 
+// Python 3.13 verifies this strictly by default.
+TEST_F(DeploymentTest, ManualCreatesCertificatesThatPassStrictVerification) {
+  ASSERT_THAT(run_shell(get_manual_commands("mkdir -p tls", "```")), exits_with(0));
+  EXPECT_THAT(run_shell("openssl verify -x509_strict -CAfile tls/api-ca.pem tls/api.pem"),
+              exits_with(0));
+}
+
 // A rollout's second node has another data directory, and a crashing game must not use up restarts.
 TEST_F(DeploymentTest, UnitRestartsWithoutALimitAndMayWriteToAnyDataDirectory) {
   const std::string unit = read_source_file("deploy/tickwire.service");

@@ -18,8 +18,8 @@ class ServiceTest : public DirectoryTest {
   void start_node(const std::filesystem::path& log_file) {
     const std::string address = to_string(make_loopback_address(*ports.reserve_ports(1)));
     node = *ChildProcess::start(
-        {{"env", "RUNTIME_DIRECTORY=" + get_path().string(), kTestServer, "node", "--standalone",
-          "--threads=1", "--api-bind=" + address, "--client-bind=127.0.0.1:0",
+        {{"env", "RUNTIME_DIRECTORY=" + get_path().string() + ":/run/other", kTestServer, "node",
+          "--standalone", "--threads=1", "--api-bind=" + address, "--client-bind=127.0.0.1:0",
           "--peer-bind=127.0.0.1:0", "--data-directory", get_path("data"), "--key-directory",
           get_path("keys")},
          log_file});
@@ -33,8 +33,9 @@ class ServiceTest : public DirectoryTest {
     std::string unit = *read_file(TICKWIRE_SOURCE_DIRECTORY "/deploy/tickwire.service");
     unit = std::regex_replace(unit, std::regex("\\\\\n"), " ");
     unit = std::regex_replace(unit, std::regex(R"(\$\$)"), "$$");
+    unit = std::regex_replace(unit, std::regex("%%"), "%");
     const std::size_t start = unit.find('=', unit.find("\nExecReload=")) + 1;
-    return run_command({"env", "RUNTIME_DIRECTORY=" + get_path().string(),
+    return run_command({"env", "RUNTIME_DIRECTORY=" + get_path().string() + ":/run/other",
                         fmt::format("MAINPID={}", node->get_pid()), "sh", "-c",
                         unit.substr(start, unit.find('\n', start) - start)});
   }

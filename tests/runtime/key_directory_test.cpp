@@ -61,6 +61,15 @@ TEST_F(KeyDirectoryTest, SuggestsNewKeysOnlyIfTheFileIsMissing) {
   EXPECT_THAT(load_message(), testing::Not(testing::HasSubstr("keys generate")));
 }
 
+TEST_F(KeyDirectoryTest, RefusesAnEmptyCredentialFile) {
+  ASSERT_TRUE(generate_key_directory(get_path()).is_ok());
+  for (const char* text : {"", "# comment\r\n\r\n"}) {
+    write_file("issuer.credentials", text);
+    EXPECT_THAT(load_api_credentials(get_path()).get_status(),
+                is_error(StatusCode::kInvalidArgument, "issuer.credentials has no credential"));
+  }
+}
+
 TEST_F(KeyDirectoryTest, RefusesMissingShortAndSharedCredentials) {
   const auto load = [&] { return load_api_credentials(get_path()).get_status(); };
   EXPECT_THAT(load(), is_error(StatusCode::kInvalidArgument, "has no credential"));

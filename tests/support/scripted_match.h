@@ -9,8 +9,8 @@
 
 namespace tickwire::test {
 
-inline SeatChange make_join(PlayerIndex player, std::string player_id) {
-  return {.kind = SeatChange::Kind::kJoin, .player = player, .player_id = std::move(player_id)};
+inline SeatChange make_join(PlayerIndex player, const std::string& player_id) {
+  return {.kind = SeatChange::Kind::kJoin, .player = player, .player_id = player_id};
 }
 
 class ScriptedMatch {

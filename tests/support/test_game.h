@@ -281,8 +281,8 @@ GameDefinition make_test_game() {
   };
 }
 
-inline MatchSpec make_test_spec(std::string match_id = "match-1") {
-  return {.match_id = std::move(match_id),
+inline MatchSpec make_test_spec(const std::string& match_id = "match-1") {
+  return {.match_id = match_id,
           .build = "test-1",
           .seed = 1,
           .player_capacity = 8,

@@ -32,6 +32,12 @@ class BufferedFile final : public WritableFile {
   std::string path_;
 };
 
+bool can_create_file(const std::string& path) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  unlink(path.c_str());
+  return file.is_open();
+}
+
 }  // namespace
 
 Result<std::vector<FileInfo>> DiskFileSystem::list_files() const {
@@ -95,8 +101,10 @@ Result<std::uint64_t> DiskFileSystem::get_free_bytes() const {
   if (statvfs(directory_.c_str(), &attributes) != 0) {
     return make_system_error("cannot read the free space of " + directory_.string());
   }
-  // A file system without a fixed number of inodes reports 0 for both.
-  if (attributes.f_files > 0 && attributes.f_favail < kMinFreeInodeCount) {
+  // A file system without a fixed number of inodes can report 0 free ones.
+  const bool is_unlimited = attributes.f_files == 0 ||
+                            (attributes.f_ffree == 0 && can_create_file(get_path("inode-probe")));
+  if (!is_unlimited && attributes.f_favail < kMinFreeInodeCount) {
     return make_error(StatusCode::kResourceExhausted,
                       "the file system of {} has {} free inodes, fewer than {}",
                       directory_.string(), attributes.f_favail, kMinFreeInodeCount);

@@ -61,7 +61,11 @@ Status JournalGuard::lock_directories() {
       continue;
     }
     TICKWIRE_RETURN_IF_ERROR(create_directory_tree(lock.path));
-    TICKWIRE_RETURN_IF_ERROR(sync_directory(lock.path / ".."));
+    // An operator has created a directory whose parent the node cannot write, and perhaps not list.
+    if (const std::filesystem::path parent = lock.path / "..";
+        faccessat(AT_FDCWD, parent.c_str(), W_OK, AT_EACCESS) == 0) {
+      TICKWIRE_RETURN_IF_ERROR(sync_directory(parent));
+    }
     FileDescriptor directory(::open(lock.path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (!directory.is_open()) {
       return make_system_error("cannot open the directory " + lock.path.string());

@@ -54,6 +54,11 @@ Status load_credential_file(const std::filesystem::path& path,
     }
     credentials.push_back(line);
   }
+  if (credentials.empty()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "{} has no credential; add one, or delete the file to disable its role",
+                      path.string());
+  }
   return {};
 }
 

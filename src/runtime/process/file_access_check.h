@@ -7,8 +7,9 @@
 
 namespace tickwire {
 
-// Checks that `user` can read the keys and the TLS files of `config`. Returns nullopt if the caller
-// is not root, or `user` does not exist.
-std::optional<Finding> check_file_access(const NodeConfig& config, const std::string& user);
+// Checks that `user`, a name or a uid, can read the keys and the TLS files of `config`. The default
+// is "tickwire", if that account exists. Returns nullopt if the caller is not root.
+std::optional<Finding> check_file_access(const NodeConfig& config,
+                                         const std::optional<std::string>& user);
 
 }  // namespace tickwire
