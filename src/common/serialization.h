@@ -13,6 +13,7 @@
 #include <array>
 #include <bit>
 #include <chrono>
+#include <cstring>
 #include <map>
 #include <optional>
 #include <string>
@@ -164,8 +165,11 @@ struct Serializer<ByteSpan> {
 
 template <class Element, std::size_t Size>
 struct Serializer<std::array<Element, Size>> {
+  static constexpr bool kIsRawByte =
+      sizeof(Element) == 1 && std::is_scalar_v<Element> && !std::same_as<Element, bool>;
+
   static void write(ByteWriter& writer, const std::array<Element, Size>& value) {
-    if constexpr (sizeof(Element) == 1 && std::is_scalar_v<Element>) {
+    if constexpr (kIsRawByte) {
       writer.write_bytes(std::as_bytes(std::span(value)));
     } else {
       for (const Element& element : value) {
@@ -174,10 +178,13 @@ struct Serializer<std::array<Element, Size>> {
     }
   }
   static void read(ByteReader& reader, std::array<Element, Size>& value) {
-    for (Element& element : value) {
-      if constexpr (sizeof(Element) == 1 && std::is_scalar_v<Element>) {
-        element = static_cast<Element>(reader.read_fixed<std::uint8_t>());
-      } else {
+    if constexpr (kIsRawByte) {
+      value = {};
+      if (const ByteSpan bytes = reader.read_bytes(Size); bytes.size() == Size) {
+        std::memcpy(value.data(), bytes.data(), Size);
+      }
+    } else {
+      for (Element& element : value) {
         read_values(reader, element);
       }
     }

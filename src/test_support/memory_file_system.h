@@ -37,7 +37,7 @@ class MemoryFileSystem final : public FileSystem {
   void set_rename_failing(bool is_failing) { is_rename_failing_ = is_failing; }
   void set_removal_failing(bool is_failing) { is_removal_failing_ = is_failing; }
   // Reads of the file fail with kUnavailable, until this is called with another name.
-  void set_unreadable_file(std::string name) { unreadable_name_ = std::move(name); }
+  void set_unreadable_file(const std::string& name) { unreadable_name_ = name; }
   // Reads that include the byte at `offset` fail in the same way, until the file is replaced.
   void set_bad_sector(const std::string& name, std::uint64_t offset) {
     files_.at(name)->bad_offset = offset;

@@ -10,8 +10,8 @@ namespace tickwire::test {
 
 class JournaledNode {
  public:
-  explicit JournaledNode(std::string name = "node", JournalOptions options = {})
-      : disk_(std::move(name)), options_(options) {
+  explicit JournaledNode(const std::string& name = "node", JournalOptions options = {})
+      : disk_(name), options_(options) {
     restart();
   }
 
