@@ -1,8 +1,6 @@
 // Archive files in one piece. A node writes them in parts, with ArchiveBuilder.
 #pragma once
 
-#include <tuple>
-
 #include "common/byte_stream.h"
 #include "journal/archive_store.h"
 
@@ -24,11 +22,17 @@ inline Bytes encode_archive(const ArchiveSummary& summary, const EventLog& event
   return bytes;
 }
 
-// Passes `bytes` to ArchiveStore::commit_copy.
-inline Status write_copy(ArchiveStore& store, const std::string& match_id, ByteSpan bytes) {
-  ScratchFile file = store.make_scratch_file(0);
-  std::ignore = file.append(bytes);  // The commit returns its error.
-  return store.commit_copy(match_id, file);
+inline std::string make_outbox_name(const ArchiveSummary& summary) {
+  return OutboxFile{summary.match_id, summary.identity.incarnation, summary.replica_id,
+                    summary.first_event}
+      .get_name();
+}
+
+// Creates or replaces the outbox file that `summary` identifies.
+inline Status write_outbox_file(FileSystem& files, const ArchiveSummary& summary,
+                                const EventLog& events) {
+  return ArchiveStore(files, {}).replace_file(make_outbox_name(summary),
+                                              encode_archive(summary, events));
 }
 
 }  // namespace tickwire::test
