@@ -281,7 +281,7 @@ TEST_F(BackendRequestsTest, UnresolvedMatchCanBeReadAndGivenUp) {
   EXPECT_EQ(get_error(GetResultRequest{"m"}, node_index).get_code(), StatusCode::kNotFound);
 }
 
-// Each node that starts to load loses its link to the node that routes the request.
+// Each node that loads reports its progress once, and then loses its link to the routing node.
 TEST_F(ClusterTest, SilentCreatorsAreNoEvidenceOfACrash) {
   constexpr int kRouterIndex = 5;
   start_cluster({.cluster = {.node_count = 5, .witness_node_count = 1}});
@@ -292,14 +292,24 @@ TEST_F(ClusterTest, SilentCreatorsAreNoEvidenceOfACrash) {
   std::optional<Status> status;
   cluster->submit_request(kRouterIndex, CreateMatchRequest{make_test_spec("m")},
                           [&](const ControlResponse& response) { status = response.status; });
-  for (int step = 0; step < 200 && !status; ++step) {
-    cluster->run_for(100ms);
+  std::set<int> creator_indices;
+  const auto block_new_creators = [&] {
     for (int index = 0; index < kRouterIndex; ++index) {
-      if (cluster->get_node(index).get_worker_stats().primary_count > 0) {
-        cluster->get_node(index).block_output_to(cluster->get_node(kRouterIndex));
+      SimulatedNode& node = cluster->get_node(index);
+      // A match that loads has already reserved its capacity.
+      if (node.get_worker_stats().spare_capacity <
+              cluster->get_node(kRouterIndex).get_worker_stats().spare_capacity - 0.01 &&
+          creator_indices.insert(index).second) {
+        cluster->get_queue().post(cluster->get_time() + 1200ms,
+                                  [&] { node.block_output_to(cluster->get_node(kRouterIndex)); });
       }
     }
+  };
+  for (int step = 0; step < 200 && !status; ++step) {
+    cluster->run_for(100ms);
+    block_new_creators();
   }
+  EXPECT_THAT(creator_indices, testing::SizeIs(2));
   EXPECT_THAT(status, testing::Optional(is_error(StatusCode::kUnavailable, "do not answer")));
 }
 

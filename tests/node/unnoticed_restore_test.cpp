@@ -228,6 +228,8 @@ TEST_F(ClusterTest, CreationsThatOverlapARestoreBothKeepTheirResults) {
   const Incarnation first = create_match("m").incarnation;
   set_conditions(0, {.blocks_store = true});
   const Tick first_end_tick = call<AppliedTick>(EndMatchRequest{"m"}).tick;
+  // Any other node that learns of the first match would restore its row.
+  set_conditions(0, {.is_partitioned = true});
   set_conditions(3, {});
   cluster->get_store().get_data().restore_backup(backup);
   cluster->run_for(10s);
