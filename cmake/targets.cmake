@@ -4,6 +4,9 @@ function(tickwire_set_warnings target)
   target_compile_options(${target} PRIVATE -Wall -Wextra -Wshadow -Wno-missing-field-initializers)
   # Clang reports a deprecated call inside std::stable_sort of libstdc++ 12. GCC still checks ours.
   target_compile_options(${target} PRIVATE $<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
+  # At -O3, GCC 12 reports these inside std::optional and std::string (its bugs 80635 and 105329).
+  target_compile_options(${target} PRIVATE
+    $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized -Wno-restrict>)
 endfunction()
 
 # Adds the static library tickwire_<name> from the sources under src/<name>.

@@ -20,6 +20,6 @@ select_files '\.sh$|^\.ci/run$' | xargs -r shellcheck -x
 scripts/check_layers.sh
 # The asan preset compiles every source file, including the fuzz targets. Unlike version 19,
 # clang-tidy 22 skips the system headers, and so takes a quarter of the time.
-cmake --preset asan --log-level=WARNING >/dev/null
+cmake --preset asan -B build/lint -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON --log-level=WARNING >/dev/null
 select_files '\.(c|cpp)$' | xargs -r -n 1 -P "$(nproc)" \
-  clang-tidy-22 -p build/asan --quiet --extra-arg=-fno-caret-diagnostics
+  clang-tidy-22 -p build/lint --quiet --extra-arg=-fno-caret-diagnostics

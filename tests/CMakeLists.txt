@@ -11,6 +11,8 @@ function(tickwire_add_tests directory)
   endif()
   tickwire_add_internal_executable(${directory}_test SOURCES ${sources}
     LIBRARIES ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
+  # Test bodies are long and run once, so further optimization costs more time than it saves.
+  target_compile_options(${directory}_test PRIVATE -O1)
   target_compile_definitions(${directory}_test PRIVATE
     TICKWIRE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
     TICKWIRE_BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")

@@ -37,8 +37,9 @@ class SqlTransaction {
     }
     has_written_ |= result->has_written;
     for (SqlRow& row : result->rows) {
-      [[maybe_unused]] std::size_t index = 0;
-      rows.push_back({read_column<Columns>(row.at(index++))...});
+      [&]<std::size_t... Index>(std::index_sequence<Index...>) {
+        rows.emplace_back(read_column<Columns>(row.at(Index))...);
+      }(std::index_sequence_for<Columns...>{});
     }
     return rows;
   }

@@ -61,12 +61,9 @@ TEST_F(OperationsTest, NodeWithAStalledWorkerFailsItsHealthCheckAndExitsByItself
   EXPECT_EQ(http.call({.url = get_url(primary) + "/healthz"}).status_code, 200);
 
   cluster->set_node_conditions(primary, {.extra_tick_cost = 1h});
-  Status status;
-  EXPECT_TRUE(wait_until([&] {
-    status = api->call(get_url(primary), GetMatchRequest{"m"}).status;
-    return !status.is_ok();
-  }));
-  EXPECT_THAT(status.get_message(), testing::HasSubstr("is stalled"));
+  // The API does not depend on the stalled worker.
+  EXPECT_TRUE(wait_until(
+      [&] { return call_api<MatchStatus>(primary, GetMatchRequest{"m"}).summary.term == 2; }));
   EXPECT_TRUE(wait_until(
       [&] { return http.call({.url = get_url(primary) + "/healthz"}).status_code == 503; }));
   EXPECT_TRUE(wait_for_log_text(primary, "worker_stalled"));
