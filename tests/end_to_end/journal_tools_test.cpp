@@ -132,21 +132,12 @@ TEST_F(JournalToolsTest, CorruptionFailsEveryToolWithTheFileAndOffset) {
   }
 }
 
-TEST_F(JournalToolsTest, ListReportsACorruptOriginsFile) {
-  const std::string directory = get_path("recording");
-  read_json({"verify-determinism", "--ticks=10", "--players=4", "--record", directory});
-  std::ofstream(directory + "/origins.two") << "damaged content";
-  const CommandResult result = run_tool({"journal", "list", directory});
-  EXPECT_EQ(result.exit_status, 1);
-  EXPECT_THAT(result.output, HasSubstr("origins.two, offset 0"));
-}
-
 // Four pages of one event each. The parameter is the sequence of the event whose page is corrupt.
 class DamagedArchiveToolsTest : public JournalToolsTest,
                                 public testing::WithParamInterface<EventSequence> {
  protected:
-  // Returns a directory whose only file is the archive file, with `suffix` after its name.
-  std::string write_damaged_file(const std::string& suffix) {
+  // Returns a directory whose only file is the archive file `name`.
+  std::string write_damaged_file(const std::string& name) {
     EventLog events;
     std::vector<ArchivePage> pages;
     Bytes page_bytes;
@@ -161,9 +152,9 @@ class DamagedArchiveToolsTest : public JournalToolsTest,
     }
     const ArchiveSummary summary{
         .match_id = "m", .position = {1, 4}, .saved_tick = 4, .is_over = true, .result = "draw"};
-    std::string directory = get_path("node" + suffix);
+    std::string directory = get_path("node-" + name);
     std::filesystem::create_directories(directory);
-    std::ofstream(directory + "/" + make_archive_name("m") + suffix)
+    std::ofstream(directory + "/" + name)
         << to_string_view(encode_archive_header(summary, pages)) << to_string_view(page_bytes)
         << to_string_view(encode_archive_trailer(summary));
     return directory;
@@ -171,12 +162,12 @@ class DamagedArchiveToolsTest : public JournalToolsTest,
 };
 
 TEST_P(DamagedArchiveToolsTest, FileIsReportedAndItsIntactPagesAreExported) {
-  for (const char* suffix : {"", ".corrupt", ".1.orphaned", ".1.displaced"}) {
-    const std::string directory = write_damaged_file(suffix);
+  for (const std::string& name : std::vector<std::string>{OutboxFile{"m"}.get_name(), "archive-m.twa", "archive-m.twa.corrupt", "archive-m.twa.1.orphaned", "archive-m.twa.1.displaced"}) {
+    const std::string directory = write_damaged_file(name);
     const CommandResult exported = run_tool({"match", "export", "m", directory});
     for (const CommandResult& result : {run_tool({"journal", "list", directory}), exported}) {
       EXPECT_EQ(result.exit_status, 1);
-      EXPECT_THAT(result.output, HasSubstr(make_archive_name("m") + suffix + ", offset "));
+      EXPECT_THAT(result.output, HasSubstr(name + ", offset "));
     }
     EXPECT_THAT(exported.output, HasSubstr("3 events, 0 of them unconfirmed"));
     EXPECT_THAT(exported.output, HasSubstr(R"(result "draw")"));
@@ -213,11 +204,10 @@ TEST_F(JournalToolsTest, ReplayFailsAndNamesTheTicksThatNoJournalHas) {
     run_ticks(10, replica_id);
   }
   ASSERT_TRUE(node.commit());
-  const Bytes archive = encode_archive({.match_id = "match-1", .position = {1, 50}}, {});
-  ArchiveStore archive_store(node.get_disk(), {});
-  ASSERT_TRUE(write_copy(archive_store, "match-1", archive).is_ok());
+  const ArchiveSummary summary{.match_id = "match-1", .position = {1, 50}};
+  ASSERT_TRUE(write_outbox_file(node.get_disk(), summary, {}).is_ok());
   const std::string directory = get_path("");
-  for (const std::string& name : {std::string(kSegmentName), make_archive_name("match-1")}) {
+  for (const std::string& name : {std::string(kSegmentName), make_outbox_name(summary)}) {
     Bytes bytes;
     ASSERT_TRUE(node.get_disk().read_file(name, 0, 1 << 24, bytes).is_ok());
     std::ofstream(get_path(name)) << to_string_view(bytes);

@@ -10,15 +10,16 @@ class RebuildKnownIssueTest : public JournalTest {
   RebuildKnownIssueTest() : JournalTest({.segment_bytes = 2000}) {}
 };
 
-// The archive thread serves no other result during a call of the store.
+// The archive thread writes and uploads no other file during a call of the store.
 TEST_F(RebuildKnownIssueTest, OneCallDoesNotReadTheWholeJournal) {
   commit_ticks(400);
   MemoryFileSystem& disk = node.get_disk();
   ArchiveStore store(disk, {});
-  ASSERT_TRUE(write_copy(store, "other", encode_archive({.match_id = "other"}, {})).is_ok());
-  disk.corrupt_byte(make_archive_name("other"), 10);
-  ASSERT_EQ(store.verify_copy("other").get_status().get_code(), StatusCode::kDataLoss);
-  ASSERT_FALSE(store.rebuild_copy("other").is_ok());
+  const OutboxFile file{"other"};
+  ASSERT_TRUE(write_outbox_file(disk, {.match_id = "other"}, {}).is_ok());
+  disk.corrupt_byte(file.get_name(), 10);
+  ASSERT_EQ(verify_archive(disk, file.get_name()).get_status().get_code(), StatusCode::kDataLoss);
+  ASSERT_FALSE(store.rebuild_file(file).is_ok());
   const std::vector<SegmentFile> segments = *list_segments(disk);
   std::uint64_t read_byte_count = 0;
   for (const SegmentFile& segment : segments) {

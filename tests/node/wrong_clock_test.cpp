@@ -1,4 +1,5 @@
-// One wrong wall clock must not free the id of an acknowledged match before the retention.
+// One node's wrong wall clock must not let the pruning free the id of an acknowledged match early,
+// nor shorten the retention of an outbox file.
 #include "node/standalone_fixture.h"
 
 namespace tickwire::test {
@@ -7,7 +8,7 @@ namespace {
 class WrongClockTest : public ResultTest {
  protected:
   void SetUp() override {
-    play_match({.cluster = {.node_count = 4}, .record_retention = 1min});
+    play_match({.cluster = {.node_count = 4}, .outbox_retention = 1min});
     node_index = get_node_index(match.primary);
   }
 
@@ -29,11 +30,17 @@ class WrongClockTest : public ResultTest {
 
   void acknowledge_result() { call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index); }
 
-  void expect_expiry_after_retention() {
+  // Returns true if the pruning of matches that were acknowledged a minute ago leaves the row.
+  bool survives_pruning() {
+    EXPECT_TRUE(get_store_data().execute(StorePrune{1min}).is_ok());
+    return has_record();
+  }
+
+  void expect_pruning_after_a_minute() {
     cluster->run_for(55s);
-    EXPECT_TRUE(has_record());
+    EXPECT_TRUE(survives_pruning());
     cluster->run_for(45s);
-    EXPECT_FALSE(has_record());
+    EXPECT_FALSE(survives_pruning());
   }
 
   int node_index = 0;
@@ -43,7 +50,7 @@ TEST_F(WrongClockTest, ClockThatIsBehindAtTheEndAndTheAcknowledgement) {
   get_node(match.primary).set_conditions({.wall_clock_offset = -25h});
   end_match();
   acknowledge_result();
-  expect_expiry_after_retention();
+  expect_pruning_after_a_minute();
 }
 
 TEST_F(WrongClockTest, ClockThatIsBehindOnTheOnlyRunningMachine) {
@@ -52,7 +59,7 @@ TEST_F(WrongClockTest, ClockThatIsBehindOnTheOnlyRunningMachine) {
   kill_other_nodes();
   acknowledge_result();
   restart_other_nodes();
-  expect_expiry_after_retention();
+  expect_pruning_after_a_minute();
 }
 
 TEST_F(WrongClockTest, ClockThatIsAheadOnTheOnlyMachineOfItsBuild) {
@@ -65,7 +72,7 @@ TEST_F(WrongClockTest, ClockThatIsAheadOnTheOnlyMachineOfItsBuild) {
   node.set_conditions({.wall_clock_offset = 25h});
   node.restart();
   cluster->run_for(45s);
-  EXPECT_TRUE(has_record());
+  EXPECT_TRUE(survives_pruning());
 }
 
 TEST_F(WrongClockTest, ClockThatIsAheadOnTheOnlyMachineOfTheCluster) {
@@ -78,16 +85,16 @@ TEST_F(WrongClockTest, ClockThatIsAheadOnTheOnlyMachineOfTheCluster) {
   }
   get_node(match.primary).set_conditions({.wall_clock_offset = 25h});
   cluster->run_for(55s);
-  EXPECT_TRUE(has_record());
+  EXPECT_TRUE(survives_pruning());
 }
 
-TEST_F(StandaloneTest, ClockThatStepsAheadDoesNotExpireARecord) {
+TEST_F(StandaloneTest, ClockThatStepsAheadDoesNotShortenTheRetention) {
   call<std::monostate>(AcknowledgeResultRequest{"m"});
   get_only_node().set_conditions({.wall_clock_offset = 25h});
   cluster->run_for(55s);
-  EXPECT_TRUE(has_record());
+  EXPECT_THAT(find_holders(), testing::SizeIs(1));
   cluster->run_for(20s);
-  EXPECT_FALSE(has_record());
+  EXPECT_THAT(find_holders(), testing::IsEmpty());
 }
 
 }  // namespace

@@ -47,6 +47,11 @@ class ControlPlane::Implementation final : private PeerReceiver {
     return stopped_worker_count_ == context.options.worker_count && outbox.is_drained();
   }
 
+  // Otherwise, overlapping requests could keep a drained node from ever becoming idle.
+  [[nodiscard]] bool refuses_requests(TimePoint now) const {
+    return is_deregistering_ || (has_started_stopping_ && is_empty() && now >= min_stop_time);
+  }
+
   ServiceContext context;
   NodeDirectory directory;
   VoterRegistry voters{context};
@@ -55,18 +60,18 @@ class ControlPlane::Implementation final : private PeerReceiver {
   Outbox outbox{context, voters};
   RequestRouter router{context, locator};
   TimePoint min_stop_time = TimePoint::min();
-  bool refuses_requests = false;
   bool is_stopped = false;
 
  private:
   static constexpr Duration kStopCheckInterval = 50ms;
 
   void stop_when_empty() {
-    refuses_requests = is_empty() && context.get_now() >= min_stop_time;
-    if (refuses_requests && is_draining_) {
+    const bool can_stop = refuses_requests(context.get_now());
+    if (can_stop && is_draining_) {
       router.start_drain();
     }
-    if (refuses_requests && router.is_idle()) {
+    if (can_stop && router.is_idle()) {
+      is_deregistering_ = true;
       directory.deregister([this] { is_stopped = true; });
     } else {
       context.scheduler.run_after(kStopCheckInterval, [this] { stop_when_empty(); });
@@ -94,6 +99,7 @@ class ControlPlane::Implementation final : private PeerReceiver {
   std::size_t stopped_worker_count_ = 0;
   bool has_started_stopping_ = false;
   bool is_draining_ = false;
+  bool is_deregistering_ = false;
 };
 
 ControlPlane::ControlPlane(WorkerOptions options, const std::vector<WorkerEndpoint>& workers,
@@ -127,7 +133,7 @@ void ControlPlane::handle_local_message(const LocalMessage& message, TimePoint n
 
 void ControlPlane::handle_control_request(ControlRequest request, ResponseCallback respond,
                                           TimePoint now) {
-  if (implementation_->refuses_requests) {
+  if (implementation_->refuses_requests(now)) {
     respond({Status(StatusCode::kUnavailable, "the node is stopping; use another")});
     return;
   }
