@@ -30,11 +30,13 @@ class DrainTest : public UploadTest {
     block_uploads();
     for (int index = 0; index < result_count; ++index) {
       create_match(std::to_string(index));
+      call<AppliedTick>(SendCommandRequest{std::to_string(index), "emit"});
       cluster->submit_request(0, EndMatchRequest{std::to_string(index)},
                               [](const ControlResponse&) {});
       cluster->run_for(100ms);
     }
     cluster->run_for(2s);
+    ASSERT_FALSE(has_complete_result("0"));
   }
 
   void start_cordon(int node_index) { cluster->get_node(node_index).start_cordon(); }

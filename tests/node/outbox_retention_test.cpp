@@ -145,15 +145,17 @@ TEST_F(OutboxRetentionTest, BothMatchesWithOneIdCanBeExported) {
   std::vector<std::string> corruptions;
   EXPECT_THAT(list_incarnations("m", {}, disks), SizeIs(2));
   EXPECT_EQ(export_match("m", {}, disks, corruptions)->summary.identity.incarnation, second);
-  EXPECT_GT(export_match("m", {}, disks, corruptions, match.incarnation)->events.get_next_sequence(),
-            live_events.size());
+  EXPECT_GT(
+      export_match("m", {}, disks, corruptions, match.incarnation)->events.get_next_sequence(),
+      live_events.size());
   EXPECT_THAT(corruptions, IsEmpty());
 }
 
 TEST_F(OutboxRetentionTest, EventsThatTheBackendCouldNotReadAreOfferedAfterItsAcknowledgement) {
   SimulatedNode& stale_node = stop_first_standby();
   const MatchConfig config = read_record();
-  for (const ReplicaEndpoint& member : {config.primary, config.standbys.at(0), config.standbys.at(1)}) {
+  for (const ReplicaEndpoint& member :
+       {config.primary, config.standbys.at(0), config.standbys.at(1)}) {
     get_node(member).lose_power();
   }
   stale_node.restart();
@@ -165,7 +167,9 @@ TEST_F(OutboxRetentionTest, EventsThatTheBackendCouldNotReadAreOfferedAfterItsAc
   get_node(config.primary).restart();
   cluster->run_for(5s);
   EXPECT_FALSE(read_row()->is_acknowledged);
-  expect_complete_archive();
+  const EventPage page = read_page(live_events.size(), node_index);
+  ASSERT_FALSE(page.events.empty());
+  EXPECT_EQ(page.events.front().event, live_events.back());
 }
 
 TEST_F(OutboxRetentionTest, ReplicasThatPlayedOnAfterAnAcknowledgementDeliverTheirEvents) {

@@ -89,7 +89,9 @@ class UploadTest : public ResultTest {
         if (nodes[index]->is_running()) {
           const ControlPlaneStats stats = nodes[index]->get_control_plane_stats();
           statuses[index] = check_uploads(stats);
-          if (has_drain_timed_out(stats, deadline, cluster->get_time())) {
+          const MachineClock& clock = nodes[index]->get_clock();
+          if (has_drain_timed_out(stats, clock.to_local(deadline),
+                                  clock.to_local(cluster->get_time()))) {
             EXPECT_FALSE(statuses[index].is_ok()) << "a replica or a voter has not moved";
             nodes[index]->shut_down();
           }
