@@ -81,8 +81,12 @@ class NodeDirectory::Implementation {
   void deregister(std::function<void()> callback) {
     state_ = MembershipState::kDeregistered;
     change_own_state(state_);
-    announce_record(
-        [this, callback = std::move(callback)] { registration_.request_cycle(callback); });
+    // Does not wait for a heartbeat in progress: the store ignores one that arrives later.
+    announce_record([this, callback = std::move(callback)] {
+      context_.store.submit(
+          StoreDeregisterNode{own_record_.get_name(), own_record_.control_plane.id},
+          [callback](const Result<std::monostate>& /*response*/) { callback(); });
+    });
   }
 
  private:
