@@ -167,7 +167,7 @@ TEST_F(CheckerTest, UnacknowledgedInputIsLostOnlyAfterADrain) {
 }
 
 TEST_F(CheckerTest, InputAppliedWithOtherContentIsLost) {
-  get_client().inputs[7].content_hash = hash_command({});
+  get_client().inputs[7].content_hash = hash_command(ByteSpan());
   EXPECT_THAT(find_violations(), Contains(kInputLost));
 }
 

@@ -144,7 +144,9 @@ TEST_F(FinishedMatchCheckTest, EarlierRestoreDoesNotExplainARepeatedOffer) {
   backend.poll_result("m");
   cluster.run_for(1s);
   BackendHistories histories = backend.get_histories();
-  histories.at("m").acknowledgement = {acknowledgement_time, acknowledgement_time};
+  BackendHistory& history = histories.at("m");
+  history.acknowledgement = {acknowledgement_time, acknowledgement_time};
+  history.acknowledged_revision = history.reads.at(0).result->result_revision;
   for (const Duration delay : {-50ms, 50ms}) {
     const TimePoint time = acknowledgement_time + delay;
     const std::vector<std::string> failures =
@@ -165,7 +167,8 @@ TEST_F(FinishedMatchCheckTest, EachKindOfWrongAnswerFails) {
   ResultRead read = correct;
   const auto check_read = [&](TimePoint acknowledgement_time = kNever) {
     const BackendHistory history{.reads = {std::exchange(read, correct)},
-                                 .acknowledgement = {acknowledgement_time, acknowledgement_time}};
+                                 .acknowledgement = {acknowledgement_time, acknowledgement_time},
+                                 .acknowledged_revision = correct.result->result_revision};
     return check_backend_reads({{"m", history}}, players, disks, {});
   };
 

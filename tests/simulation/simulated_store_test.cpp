@@ -50,12 +50,12 @@ TEST(SimulatedStoreTest, MinorityCommitsNothing) {
 
 TEST(SimulatedStoreTest, WritesCommitWhenThePausedLeaderResumes) {
   StoreFixture fixture;
-  fixture.store.set_member_state(0, StoreMemberState::kPaused);
+  fixture.store.set_all_member_states(StoreMemberState::kPaused);  // No standby is promoted.
   for (int index = 0; index < 20; ++index) {
     EXPECT_FALSE(fixture.put(std::to_string(index)));
   }
   EXPECT_EQ(fixture.count_keys(), 0U);
-  fixture.store.set_member_state(0, StoreMemberState::kRunning);
+  fixture.store.set_all_member_states(StoreMemberState::kRunning);
   fixture.run_for(1s);
   EXPECT_EQ(fixture.count_keys(), 20U);
 }

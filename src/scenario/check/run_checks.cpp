@@ -372,7 +372,7 @@ bool was_token_refused_for_clock_jump(const RunState& state, const Incident& inc
                                });
   };
   return is_expiry_error &&
-         std::ranges::any_of(std::views::iota(0, state.scenario.cluster.node_count),
+         std::ranges::any_of(std::views::iota(0, state.scenario.cluster.get_total_node_count()),
                              has_clock_jump);
 }
 

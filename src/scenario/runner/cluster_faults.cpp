@@ -55,7 +55,7 @@ ClusterFaults::ClusterFaults(const ClusterSection& cluster, ScenarioHost& host, 
     : cluster_(cluster),
       host_(host),
       timers_(timers),
-      nodes_(cluster.node_count),
+      nodes_(cluster.get_total_node_count()),
       store_members_(cluster.store_member_count) {}
 
 bool ClusterFaults::start_node_fault(int node_index, const Fault& fault, TimePoint end_time) {
