@@ -48,7 +48,7 @@ bool search_stated_defaults(const CompareSpecRequest& request, const GameDefinit
   candidates.front().stated_defaults.resize(count, '0');
   candidates.push_back({std::string(count, '1'), count});
   if (may_remove) {
-    candidates.push_back({{}, count});
+    candidates.push_back({std::string(count, '0'), count});
   }
   for (std::size_t position = 0; position < candidates.size(); ++position) {
     const Candidate candidate = candidates[position];
