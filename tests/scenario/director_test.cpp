@@ -94,7 +94,8 @@ class DirectorTest : public testing::Test, public ScenarioHost {
   bool answers_status_requests = true;
   bool acknowledges_inputs = true;
   bool ends_matches = true;
-  int takeover_count = 0;  // Each moves all replicas of a match to the next node.
+  int takeover_count = 0;      // Each moves all replicas of a match to the next node.
+  ReplicaId witness_id = 100;  // A match with one standby has a witness on node 3.
   std::map<int, NodeConditions> conditions;
 
  private:
@@ -107,13 +108,16 @@ class DirectorTest : public testing::Test, public ScenarioHost {
       const int node = position + takeover_count;
       return ReplicaEndpoint{static_cast<ReplicaId>(node + 1), {.node = get_node_name(node)}};
     };
+    const ReplicaEndpoint witness{witness_id, {.node = get_node_name(3)}};
     return {{.match_id = match_id,
              .phase = phase,
              .term = static_cast<Term>(1 + takeover_count),
              .primary = place_replica(0),
              .standbys = scenario.cluster.standby_count == 1
                              ? std::vector{place_replica(1)}
-                             : std::vector{place_replica(1), place_replica(2)}},
+                             : std::vector{place_replica(1), place_replica(2)},
+             .witnesses = scenario.cluster.standby_count == 1 ? std::vector{witness}
+                                                              : std::vector<ReplicaEndpoint>()},
             MatchProgress{.start_time = kStartTime}};
   }
 
@@ -502,6 +506,7 @@ TEST_F(DirectorTest, KillTakesOnlyTheReplicasThatWereSeededBeforeIt) {
     run_until(seed_time);
     report_event(1, NodeEventKind::kStandbySeeded, {}, {2});
     run_until(5s);
+    ++witness_id;
     report_event(0, NodeEventKind::kStandbySetComplete);
     run_until(9s);
     send_notice({.kind = Kind::kRateMissed});

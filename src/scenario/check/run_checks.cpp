@@ -128,10 +128,14 @@ bool has_two_hits(const RunState& state, const TrackedMatch& match, const TimeIn
 // True if the voters without a hit were no quorum at some time in `interval`.
 bool has_lost_majority(const RunState& state, std::span<const PlacedReplica> voters,
                        const TimeInterval& interval, FaultFilter filter) {
-  std::vector<std::vector<TimeInterval>> hits;
+  std::map<int, std::vector<TimeInterval>> hits_by_machine;
   for (const PlacedReplica& voter : voters) {
-    hits.push_back(list_hits(state, voter, filter));
+    std::ranges::copy(
+        list_hits(state, voter, filter),
+        std::back_inserter(
+            hits_by_machine[state.scenario.cluster.get_machine_index(voter.node_index)]));
   }
+  auto hits = std::views::values(hits_by_machine);
   // The number of lost voters is greatest at the start of some hit.
   return std::ranges::any_of(hits | std::views::join, [&](const TimeInterval& hit) {
     const TimeInterval instant = TimeInterval::of_instant(hit.intersect(interval).start);

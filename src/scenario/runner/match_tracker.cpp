@@ -210,6 +210,11 @@ void MatchTracker::handle_node_event(int node_index, const NodeEvent& event) {
 void MatchTracker::handle_decided_record(const MatchSummary& record) {
   has_decided_records_ = true;
   update_voters(record);
+  // A status names only the records that had a quorum when it was requested.
+  if (TrackedMatch* const match = find_match(record);
+      match != nullptr && match->state == State::kRunning) {
+    update_configuration(*match, record);
+  }
 }
 
 void MatchTracker::finish() {
@@ -281,9 +286,12 @@ void MatchTracker::update_voters(const MatchSummary& summary) {
       state_.voter_histories[{summary.match_id, summary.incarnation}];
   const auto previous = history.empty() ? std::span<PlacedReplica>() : history.back().voters;
   ObservedVoters observed{.time = state_.get_now()};
+  const TrackedMatch* const match = find_match(summary);
   const auto add_voter = [&](const ReplicaEndpoint& voter) {
-    if (const auto known = std::ranges::find(previous, voter.id, &PlacedReplica::id);
-        known != previous.end()) {
+    if (match != nullptr && match->seeded_replicas.contains(voter.id)) {
+      observed.voters.push_back(match->seeded_replicas.at(voter.id));
+    } else if (const auto known = std::ranges::find(previous, voter.id, &PlacedReplica::id);
+               known != previous.end()) {
       observed.voters.push_back(*known);
     } else if (const std::optional<int> node_index = find_node(voter)) {
       observed.voters.push_back({voter.id, *node_index, observed.time});
@@ -399,6 +407,13 @@ void MatchTracker::record_replica_loss(TrackedMatch& match, TimePoint detection_
     }
   }
   match.replica_loss_time = loss_time;
+}
+
+TrackedMatch* MatchTracker::find_match(const MatchSummary& summary) const {
+  const auto entry = matches_by_id_.find(summary.match_id);
+  return entry != matches_by_id_.end() && entry->second->incarnation == summary.incarnation
+             ? entry->second
+             : nullptr;
 }
 
 std::optional<int> MatchTracker::find_node(const ReplicaEndpoint& replica) const {

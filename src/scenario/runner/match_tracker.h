@@ -35,6 +35,7 @@ class MatchTracker {
   [[nodiscard]] std::optional<TimeInterval> convert_start_time(const MatchStatus& status) const;
   void handle_primary_change(TrackedMatch& match, Term term, std::optional<int> node_index);
   void record_replica_loss(TrackedMatch& match, TimePoint detection_time) const;
+  [[nodiscard]] TrackedMatch* find_match(const MatchSummary& summary) const;
   [[nodiscard]] std::optional<int> find_node(const ReplicaEndpoint& replica) const;
 
   RunState& state_;
