@@ -56,7 +56,7 @@ class ControlPlane::Implementation final : private PeerReceiver {
   NodeDirectory directory;
   VoterRegistry voters{context};
   MatchLocator locator{context, voters};
-  OutcomeRecovery recovery{context, voters};
+  OutcomeRecovery recovery{context, voters, locator};
   Outbox outbox{context, voters};
   RequestRouter router{context, locator};
   TimePoint min_stop_time = TimePoint::min();

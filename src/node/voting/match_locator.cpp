@@ -26,6 +26,7 @@ struct MatchLocator::Lookup {
   bool has_new_record = false;  // Its voters have not been queried.
   HintSource next_source = HintSource::kStore;
   bool is_marked_unresolved = false;
+  bool queries_voters = true;
 
   void add_hint(const PublishedRecord& hint) {
     if (hint.supersedes(match.record)) {
@@ -50,6 +51,16 @@ void MatchLocator::locate_match(const std::string& match_id, std::optional<Incar
     lookup->add_hint(*record);
   }
   advance_lookup(lookup);
+}
+
+void MatchLocator::find_later_record(const PublishedRecord& record,
+                                     Callback<const PublishedRecord&> callback) {
+  advance_lookup(std::make_shared<Lookup>(Lookup{
+      .request = {record.match_id, record.config.incarnation},
+      .callback = [callback =
+                       std::move(callback)](const LocatedMatch& match) { callback(match.record); },
+      .match = {.record = record},
+      .queries_voters = false}));
 }
 
 std::optional<PublishedRecord> MatchLocator::find_cached_record(
@@ -86,7 +97,7 @@ void MatchLocator::cache_record(const PublishedRecord& record) {
 
 void MatchLocator::advance_lookup(const LookupPointer& lookup) {
   if (std::exchange(lookup->has_new_record, false)) {
-    query_voters(lookup);
+    lookup->queries_voters ? query_voters(lookup) : lookup->callback(lookup->match);
   } else if (lookup->match.state == MatchState::kUnreachable && lookup->is_marked_unresolved) {
     lookup->match.state = MatchState::kUnresolved;
     lookup->callback(lookup->match);

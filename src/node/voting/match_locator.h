@@ -34,6 +34,9 @@ class MatchLocator {
   // 2 s if nodes are silent. The default `incarnation` is the one that owns the id.
   void locate_match(const std::string& match_id, std::optional<Incarnation> incarnation,
                     Callback<const LocatedMatch&> callback);
+  // Asks the store and the nodes, but no voter. Calls `callback` once, with the first record that
+  // supersedes `record`, or else with `record`.
+  void find_later_record(const PublishedRecord& record, Callback<const PublishedRecord&> callback);
   // Returns the newest record that this node knows, however old. It saves a lookup if its primary
   // answers for itself.
   [[nodiscard]] std::optional<PublishedRecord> find_cached_record(

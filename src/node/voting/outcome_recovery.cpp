@@ -33,8 +33,9 @@ PublishedRecord make_aborted_record(PublishedRecord record, WallTime now) {
 
 }  // namespace
 
-OutcomeRecovery::OutcomeRecovery(ServiceContext& context, VoterRegistry& registry)
-    : context_(context), registry_(registry) {
+OutcomeRecovery::OutcomeRecovery(ServiceContext& context, VoterRegistry& registry,
+                                 MatchLocator& locator)
+    : context_(context), registry_(registry), locator_(locator) {
   context_.rpc.serve<ConfirmStallRequest>([this](const auto& request, const auto& respond) {
     probe_quorum(context_, request.record,
                  [respond](const QuorumProbe& probe) { respond(probe.is_stalled()); });
@@ -162,15 +163,22 @@ void OutcomeRecovery::collect_reports(const QuorumProbe& probe,
       });
 }
 
+// A disk that was restored from a backup reports an old record, so other copies are searched first.
 void OutcomeRecovery::abort_match(const PublishedRecord& record,
                                   const Callback<const QuorumProbe&>& callback) {
-  const PublishedRecord aborted = make_aborted_record(record, context_.io.get_wall_time());
-  const FindMatchResponse local =
-      registry_.find_match({record.match_id, record.config.incarnation});
-  if (!local || !local->is_final()) {
-    report_event(NodeEventKind::kMatchAborted, aborted, aborted.config.end_reason);
-  }
-  recover_match(aborted, callback);
+  locator_.find_later_record(record, [this, record, callback](const PublishedRecord& newest) {
+    if (newest.supersedes(record)) {
+      recover_match(newest, callback);
+      return;
+    }
+    const PublishedRecord aborted = make_aborted_record(record, context_.io.get_wall_time());
+    const FindMatchResponse local =
+        registry_.find_match({record.match_id, record.config.incarnation});
+    if (!local || !local->is_final()) {
+      report_event(NodeEventKind::kMatchAborted, aborted, aborted.config.end_reason);
+    }
+    recover_match(aborted, callback);
+  });
 }
 
 // The store has not heard of the match, and this node reaches no quorum. Other machines, in other

@@ -1,6 +1,7 @@
 // Determines the outcome of matches that have lost their quorum, or marks them as unresolved.
 #pragma once
 
+#include "node/voting/match_locator.h"
 #include "node/voting/quorum_probe.h"
 #include "node/voting/voter_registry.h"
 
@@ -10,7 +11,7 @@ namespace tickwire {
 // each outcome to `registry`. Any number of nodes may recover one match at once.
 class OutcomeRecovery {
  public:
-  OutcomeRecovery(ServiceContext& context, VoterRegistry& registry);
+  OutcomeRecovery(ServiceContext& context, VoterRegistry& registry, MatchLocator& locator);
 
  private:
   struct ProbeSchedule {
@@ -32,6 +33,7 @@ class OutcomeRecovery {
 
   ServiceContext& context_;
   VoterRegistry& registry_;
+  MatchLocator& locator_;
   std::map<Incarnation, ProbeSchedule> schedules_;  // Of the local matches without progress.
   TimePoint start_time_ = context_.get_now();
   bool is_scanning_ = false;

@@ -11,6 +11,7 @@ struct DataLosses {
   bool has_lost_two_disks = false;  // A result may then lack events, as long as it says so.
   std::vector<TimePoint> store_loss_times{};  // Of its restores, and of the deletions of rows.
   bool has_stale_disk = false;
+  bool has_lost_disk = false;
 };
 
 // Describes the first wrong answer for each match. `disks` supply the game's result.

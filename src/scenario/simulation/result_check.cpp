@@ -97,11 +97,20 @@ Status find_primary(SimulatedCluster& cluster, const ClusterSection& section) {
   return {};
 }
 
-Status compare_events(SimulatedCluster& cluster, int node_index, const MatchHistory& history) {
+// A result waits forever for the copy on a lost disk, unless the request names its revision.
+Status compare_events(SimulatedCluster& cluster, int node_index, const MatchHistory& history,
+                      bool names_revision) {
+  ReadEventsRequest request{history.match_id};
+  if (names_revision) {
+    const ControlResponse response =
+        cluster.call_node(node_index, GetResultRequest{history.match_id});
+    TICKWIRE_RETURN_IF_ERROR(response.status);
+    request.result_revision = std::get<MatchResult>(response.body).result_revision;
+  }
   std::vector<std::uint64_t> hashes;
   for (bool is_last_page = false; !is_last_page;) {
-    const ControlResponse response =
-        cluster.call_node(node_index, ReadEventsRequest{history.match_id, hashes.size() + 1});
+    request.first_sequence = hashes.size() + 1;
+    const ControlResponse response = cluster.call_node(node_index, request);
     TICKWIRE_RETURN_IF_ERROR(response.status);
     const auto& page = std::get<EventPage>(response.body);
     for (const SavedEvent& saved : page.events) {
@@ -150,7 +159,7 @@ std::vector<std::string> check_results(SimulatedCluster& cluster, const ClusterS
       continue;
     }
     const auto compare = [&, &history = match.history](int node_index) {
-      const Status status = compare_events(cluster, node_index, history);
+      const Status status = compare_events(cluster, node_index, history, losses.has_lost_disk);
       return losses.has_lost_two_disks && !status.is_ok() &&
                      !claims_complete_result(cluster, node_index, history.match_id)
                  ? Status()

@@ -89,7 +89,9 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
           cluster_.get_node(index).get_empty_baseline_count();
     }
     result.record.servers = std::move(server_statistics_);
-    losses_.has_lost_two_disks = count_machines_with_lost_disks() > 1;
+    const std::size_t lost_disk_count = count_machines_with_lost_disks();
+    losses_.has_lost_disk = lost_disk_count > 0;
+    losses_.has_lost_two_disks = lost_disk_count > 1;
     if (deletion_check_) {
       std::ranges::move(check_backend(result.record.players),
                         std::back_inserter(result.record.director.failures));
