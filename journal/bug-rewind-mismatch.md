@@ -20,10 +20,14 @@ blended two. The client cannot blend, since the older position was hidden from i
 | The client blends nothing in such a frame. | Rejected as the rule: every other object would jump whenever one enters. |
 | The history records every viewer's mask. | Rejected. Standbys and replays would evaluate the relevance rule for every player in every tick. |
 | The primary derives the list from the encoder's masks. | Rejected. It ties the simulation to the codec's caches, which a new primary lacks. |
-| Each input lists the rewindable objects that only its newer view has. | **Chosen.** An empty list costs one bit per input on the wire, and nothing in a frame. |
+| Each input lists the rewindable objects that only its newer view has. | **Chosen.** An empty list costs nothing on the wire, and nothing in a frame. |
 
 None of the rejected options was built. An input lists at most 64 objects, so that it fits a datagram. Beyond that, as
 after a teleport into a crowd, the client does blend nothing for that interval. A dishonest list gains no more than a
 dishonest fraction. The lists are not part of the rewind history, so they apply only during their own tick.
 
-**Tests.** `RewindAgreementTest` and `EnteringObjectTest`.
+The first format spent a bit per input on an empty list. An escape value of the view time replaced it, so servers still
+accept clients of version 4.
+
+**Tests.** `RewindAgreementTest` and `EnteringObjectTest`. If the server ignores the lists, the latter fails in 111 comparisons
+with one object, and in 6,912 with 64.

@@ -139,7 +139,7 @@ class Client::Implementation {
 
   // Requires a view.
   RenderTime advance_render_time(TimePoint now) {
-    return state->advance_render_time(estimate_arriving_tick(now), now);
+    return state->advance_render_time(estimate_arriving_tick(now), connection.correct_time(now));
   }
 
   [[nodiscard]] Status check_view() const {

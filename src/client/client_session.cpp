@@ -54,7 +54,8 @@ DatagramFault ClientSession::handle_datagram(const Address& source, ByteSpan dat
                                              TimePoint now,
                                              std::optional<ReceivedSnapshot>& snapshot) {
   ReplicaPath* path = nullptr;
-  const Delivery delivery = replicas_.receive(source, datagram, now, path);
+  const Delivery delivery =
+      replicas_.receive(source, datagram, now, clock_.get_rate_estimator().correct_time(now), path);
   if (!delivery.message) {
     return delivery.fault;
   }
@@ -180,8 +181,8 @@ void ClientSession::record_snapshot(Tick tick, TimePoint now) {
   snapshot_time_ = now;
   is_event_lane_blocked_ = false;
   is_stalled_ = now - get_probe_start_time() >= kStallDelay;
-  clock_.record_arrival(tick, now);
-  inputs_.set_clock_rate(clock_.get_rate());
+  clock_.record_arrival(tick, now, std::chrono::milliseconds(link_status_.round_trip_ms));
+  inputs_.set_clock_rate(clock_.get_rate_estimator().get_rate());
 }
 
 void ClientSession::end(DisconnectReason reason) {

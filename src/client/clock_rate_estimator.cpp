@@ -11,31 +11,47 @@ constexpr Duration kIntervalDuration = 500ms;
 // The clock's offset and the input lead absorb a smaller drift, and jitter can imitate it.
 constexpr double kMinDrift = 0.01;
 constexpr double kMaxDrift = 0.15;
+// If the round trip changes by this share of the apparent drift, the cause is a queue.
+constexpr double kMaxQueueShare = 0.5;
 
 }  // namespace
 
-void ClockRateEstimator::record_arrival(Duration server_time, TimePoint now) {
+void ClockRateEstimator::record_arrival(Duration server_time, Duration round_trip_time,
+                                        TimePoint now) {
   const TimePoint origin = now - server_time;
   if (interval_ && now - interval_->start_time < kIntervalDuration) {
     interval_->min_origin = std::min(interval_->min_origin, origin);
     return;
   }
   if (previous_interval_) {
-    record_drift(to_seconds(interval_->min_origin - previous_interval_->min_origin) /
-                     to_seconds(interval_->start_time - previous_interval_->start_time),
-                 now);
+    record_slopes(*previous_interval_, *interval_);
+    update_rate(now);
   }
-  previous_interval_ = std::exchange(interval_, Interval{now, origin});
+  previous_interval_ = std::exchange(interval_, Interval{now, origin, round_trip_time});
 }
 
-void ClockRateEstimator::record_drift(double drift, TimePoint now) {
-  drifts_[drift_count_++ % drifts_.size()] = static_cast<float>(drift);
-  auto sorted_drifts = drifts_;
-  std::ranges::sort(sorted_drifts);
-  const double median = sorted_drifts[sorted_drifts.size() / 2];
+double ClockRateEstimator::find_median(SlopeRing slopes) {
+  std::ranges::sort(slopes);
+  return slopes[slopes.size() / 2];
+}
+
+void ClockRateEstimator::record_slopes(const Interval& earlier, const Interval& later) {
+  const auto get_slope = [&](Duration change) {
+    return static_cast<float>(to_seconds(change) /
+                              to_seconds(later.start_time - earlier.start_time));
+  };
+  const std::size_t index = slope_count_++ % origin_slopes_.size();
+  origin_slopes_[index] = get_slope(later.min_origin - earlier.min_origin);
+  round_trip_slopes_[index] = get_slope(later.round_trip_time - earlier.round_trip_time);
+}
+
+void ClockRateEstimator::update_rate(TimePoint now) {
+  const double drift = find_median(origin_slopes_);
+  const bool is_drifting =
+      std::abs(drift) >= kMinDrift && find_median(round_trip_slopes_) / drift < kMaxQueueShare;
   correction_ = correct_time(now) - now;
   rate_change_time_ = now;
-  rate_ = std::abs(median) < kMinDrift ? 1 : 1 - std::clamp(median, -kMaxDrift, kMaxDrift);
+  rate_ = is_drifting ? 1 - std::clamp(drift, -kMaxDrift, kMaxDrift) : 1;
 }
 
 TimePoint ClockRateEstimator::correct_time(TimePoint now) const {

@@ -9,11 +9,13 @@
 namespace tickwire {
 
 // Takes the median drift of the shortest delay per interval, so that neither jitter nor a change of
-// the route, a failover or a short backlog counts as drift.
+// the route, a failover or a short backlog counts as drift. A queue that grows steadily also
+// lengthens the round trip, which drift does not.
 class ClockRateEstimator {
  public:
   // `server_time` is the scheduled time of a tick that has arrived at `now`, since tick 0.
-  void record_arrival(Duration server_time, TimePoint now);
+  // `round_trip_time` is the server's latest measurement.
+  void record_arrival(Duration server_time, Duration round_trip_time, TimePoint now);
   // Returns the server's seconds per second of the client. It is exactly 1 for an ordinary clock.
   [[nodiscard]] double get_rate() const { return rate_; }
   // Returns `now` on a continuous clock that runs at the server's rate.
@@ -23,14 +25,19 @@ class ClockRateEstimator {
   struct Interval {
     TimePoint start_time;
     TimePoint min_origin;  // The earliest arrival time minus server time.
+    Duration round_trip_time;
   };
+  using SlopeRing = std::array<float, 21>;
 
-  void record_drift(double drift, TimePoint now);
+  static double find_median(SlopeRing slopes);
+  void record_slopes(const Interval& earlier, const Interval& later);
+  void update_rate(TimePoint now);
 
   std::optional<Interval> previous_interval_;
   std::optional<Interval> interval_;
-  std::array<float, 21> drifts_{};  // A ring.
-  std::size_t drift_count_ = 0;
+  SlopeRing origin_slopes_{};
+  SlopeRing round_trip_slopes_{};
+  std::size_t slope_count_ = 0;
   double rate_ = 1;
   TimePoint rate_change_time_;
   Duration correction_{};  // At `rate_change_time_`.

@@ -243,6 +243,11 @@ std::optional<double> ClientConnection::estimate_arriving_tick(TimePoint now) co
   return session ? session->get_clock().estimate_tick(now) : std::nullopt;
 }
 
+TimePoint ClientConnection::correct_time(TimePoint now) const {
+  const auto& session = implementation_->session;
+  return session ? session->get_clock().get_rate_estimator().correct_time(now) : now;
+}
+
 ConnectionStats ClientConnection::get_stats() const {
   ConnectionStats stats = implementation_->stats;
   if (const auto& session = implementation_->session) {

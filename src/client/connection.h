@@ -92,6 +92,8 @@ class ClientConnection {
   // Returns the fractional tick whose snapshot would arrive at `now` if it met no jitter, queueing
   // or loss. Changes smoothly, except after a step of over 250 ms. Nullopt before any snapshot.
   [[nodiscard]] std::optional<double> estimate_arriving_tick(TimePoint now) const;
+  // See ClockRateEstimator::correct_time.
+  [[nodiscard]] TimePoint correct_time(TimePoint now) const;
   [[nodiscard]] ConnectionStats get_stats() const;
 
  private:

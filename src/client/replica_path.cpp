@@ -30,7 +30,8 @@ ReplicaPath::ReplicaPath(const SessionKeys& keys, const ReplicaAddress& replica,
       replica_(replica),
       cipher_(keys, replica.id, PacketCipher::Side::kClient) {}
 
-Delivery ReplicaPath::receive(const Address& source, ByteSpan datagram, TimePoint now) {
+Delivery ReplicaPath::receive(const Address& source, ByteSpan datagram, TimePoint now,
+                              TimePoint corrected_time) {
   const OpenedPacket packet = cipher_.open(datagram, plaintext_);
   if (packet.fault != DatagramFault::kNone) {
     return {.fault = packet.fault};
@@ -52,7 +53,7 @@ Delivery ReplicaPath::receive(const Address& source, ByteSpan datagram, TimePoin
   receive_time_ = now;
   if (cipher_.accept(packet.number) && type != PacketType::kLaterShard) {
     report_ = {.packet_number = static_cast<std::uint16_t>(packet.number),
-               .receive_time = to_report_time(now),
+               .receive_time = to_report_time(corrected_time),
                .received_count = received_count_};
     reported_number_ = packet.number;
     report_time_ = now;

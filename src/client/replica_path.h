@@ -21,7 +21,10 @@ class ReplicaPath {
   ReplicaPath(const SessionKeys& keys, const ReplicaAddress& replica, TimePoint now);
 
   // `source` is one of the replica's addresses.
-  Delivery receive(const Address& source, ByteSpan datagram, TimePoint now);
+  // `corrected_time` is `now` at the rate of the server's clock, which would take drift for a
+  // queue.
+  Delivery receive(const Address& source, ByteSpan datagram, TimePoint now,
+                   TimePoint corrected_time);
   // Adds the report and the path response to `message`, and sends it. While a request for a reply
   // is unanswered, it also goes to the replica's other address. The address that answers first is
   // kept. A primary's data is no answer, because it is also sent to a client that is not heard.

@@ -28,12 +28,12 @@ void ReplicaSet::follow_primary_family() {
 }
 
 Delivery ReplicaSet::receive(const Address& source, ByteSpan datagram, TimePoint now,
-                             ReplicaPath*& path) {
+                             TimePoint corrected_time, ReplicaPath*& path) {
   // An address can appear twice while a replica is being replaced on the same worker.
   for (const std::unique_ptr<ReplicaPath>& candidate : paths_) {
     if (candidate->get_replica().has_address(source)) {
       const Address primary_address = primary_->get_replica().address;
-      Delivery delivery = candidate->receive(source, datagram, now);
+      Delivery delivery = candidate->receive(source, datagram, now, corrected_time);
       if (primary_->get_replica().address != primary_address) {
         follow_primary_family();
       }

@@ -15,8 +15,9 @@ class ReplicaSet {
   ReplicaSet(const SessionKeys& keys, const ConnectReply& reply, TimePoint now);
 
   // Opens `datagram` on the path that has the address `source`. Sets `path` unless there is a
-  // fault.
-  Delivery receive(const Address& source, ByteSpan datagram, TimePoint now, ReplicaPath*& path);
+  // fault. See ReplicaPath::receive.
+  Delivery receive(const Address& source, ByteSpan datagram, TimePoint now,
+                   TimePoint corrected_time, ReplicaPath*& path);
 
   // Makes `path` the primary if `term` is higher than any before.
   void follow_term(ReplicaPath& path, Term term);

@@ -16,8 +16,8 @@ constexpr Duration kScheduleMoveDelay = 500ms;
 
 }  // namespace
 
-void ServerClock::record_arrival(Tick tick, TimePoint now) {
-  rate_.record_arrival(get_tick_offset(tick, tick_rate_), now);
+void ServerClock::record_arrival(Tick tick, TimePoint now, Duration round_trip_time) {
+  rate_.record_arrival(get_tick_offset(tick, tick_rate_), round_trip_time, now);
   now = rate_.correct_time(now);
   const TimePoint sample = now - get_tick_offset(tick, tick_rate_);
   const TimePoint origin = sample_count_ == 0 ? sample : get_origin(now);

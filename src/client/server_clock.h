@@ -13,11 +13,10 @@ class ServerClock {
  public:
   explicit ServerClock(int tick_rate) : tick_rate_(tick_rate) { bucket_minima_.fill(kNever); }
 
-  void record_arrival(Tick tick, TimePoint now);
+  void record_arrival(Tick tick, TimePoint now, Duration round_trip_time = {});
   // See ClientConnection::estimate_arriving_tick.
   [[nodiscard]] std::optional<double> estimate_tick(TimePoint now) const;
-  // See ClockRateEstimator::get_rate.
-  [[nodiscard]] double get_rate() const { return rate_.get_rate(); }
+  [[nodiscard]] const ClockRateEstimator& get_rate_estimator() const { return rate_; }
 
  private:
   // Returns the estimate, at `now`, of when tick 0 arrived.

@@ -13,6 +13,9 @@ constexpr unsigned kCountOrder = 3;
 constexpr unsigned kCommandSizeOrder = 5;
 constexpr unsigned kFractionBits = 8;
 constexpr unsigned kIndexGapOrder = 5;
+// This gap between the ticks of a view time would mean `from_tick == to_tick + 1`, which no client
+// draws. It announces the entered objects, so an input without any is coded as in version 4.
+constexpr std::int64_t kEnteredListEscape = -2;
 // A flag and the longest exponential-Golomb code.
 constexpr std::size_t kMaxCodeBytes = 2 * kMaxBitsPerCall / 8;
 
@@ -94,14 +97,14 @@ class EntryCoder {
     }
     const auto to_tick = static_cast<std::int64_t>(entry.view_time.to_tick);
     writer.write_golomb(encode_zigzag(to_tick - expected_tick_), get_tick_order());
-    writer.write_golomb(
-        encode_zigzag(to_tick - 1 - static_cast<std::int64_t>(entry.view_time.from_tick)));
-    writer.write_bits(entry.view_time.fraction, kFractionBits);
-    writer.write_golomb(entry.entered_indices.size());
-    for (std::uint64_t next_index = 0; const std::uint64_t index : entry.entered_indices) {
-      writer.write_golomb(index - next_index, kIndexGapOrder);
-      next_index = index + 1;
+    const std::int64_t tick_gap =
+        to_tick - 1 - static_cast<std::int64_t>(entry.view_time.from_tick);
+    if (!entry.entered_indices.empty() || tick_gap == kEnteredListEscape) {
+      writer.write_golomb(encode_zigzag(kEnteredListEscape));
+      write_entered_indices(writer, entry.entered_indices);
     }
+    writer.write_golomb(encode_zigzag(tick_gap));
+    writer.write_bits(entry.view_time.fraction, kFractionBits);
     expected_tick_ = to_tick - 1;
   }
 
@@ -114,17 +117,29 @@ class EntryCoder {
       entry.input.values[index] = fields_[index].read(reader);
     }
     const std::int64_t to_tick = expected_tick_ + reader.read_signed_golomb(get_tick_order());
-    const std::int64_t from_tick = to_tick - 1 - reader.read_signed_golomb();
+    std::int64_t tick_gap = reader.read_signed_golomb();
+    if (tick_gap == kEnteredListEscape) {
+      read_entered_indices(reader, entry.entered_indices);
+      tick_gap = reader.read_signed_golomb();
+    }
+    const std::int64_t from_tick = to_tick - 1 - tick_gap;
     entry.view_time = {static_cast<Tick>(from_tick), static_cast<Tick>(to_tick),
                        static_cast<std::uint8_t>(reader.read_bits(kFractionBits))};
     if (std::max(entry.view_time.from_tick, entry.view_time.to_tick) >= kMaxWireCounter) {
       reader.fail();
     }
-    read_entered_indices(reader, entry.entered_indices);
     expected_tick_ = to_tick - 1;
   }
 
  private:
+  static void write_entered_indices(BitCursor& writer, std::span<const std::uint16_t> indices) {
+    writer.write_golomb(indices.size());
+    for (std::uint64_t next_index = 0; const std::uint64_t index : indices) {
+      writer.write_golomb(index - next_index, kIndexGapOrder);
+      next_index = index + 1;
+    }
+  }
+
   static void read_entered_indices(BitReader& reader, std::vector<std::uint16_t>& indices) {
     const std::uint64_t count = reader.read_golomb();
     for (std::uint64_t index = 0; indices.size() < count; ++index) {
@@ -162,7 +177,7 @@ void write_input_block(std::span<const InputFieldInfo> fields, InputSequence fir
   std::size_t max_size = 3 * kMaxCodeBytes;
   for (const InputEntry& entry : entries) {
     max_size += entry.command ? kMaxCodeBytes + entry.command->size()
-                              : (fields.size() + 4 + entry.entered_indices.size()) * kMaxCodeBytes;
+                              : (fields.size() + 5 + entry.entered_indices.size()) * kMaxCodeBytes;
   }
   const std::size_t first_byte = output.size();
   output.resize(first_byte + max_size);

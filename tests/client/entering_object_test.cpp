@@ -35,6 +35,10 @@ class ComparingGame final : public Game {
     }
   }
 
+  void handle_join(TickContext& /*context*/, const JoinInfo& /*join*/) override {}
+  void handle_leave(TickContext& /*context*/, PlayerIndex /*player*/,
+                    LeaveReason /*reason*/) override {}
+
   void apply_input(TickContext& context, InputContext& input) override {
     if (const std::int32_t drawn_x = input.input.get(schema_.drawn_x); drawn_x != 0) {
       input.world.for_each(schema_.target, [&](ObjectId id) {

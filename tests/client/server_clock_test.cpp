@@ -38,5 +38,17 @@ TEST_F(ServerClockTest, IgnoresLateTicksThatCatchUp) {
   }
 }
 
+TEST_F(ServerClockTest, GrowingDelayIsDriftOnlyIfTheRoundTripIsConstant) {
+  for (const bool is_queue : {false, true}) {
+    clock = ServerClock(kTickRate);
+    for (tick = 1; tick <= 20 * kTickRate; ++tick) {
+      const Duration time = get_tick_offset(tick, kTickRate);
+      const Duration delay = time / 50;
+      clock.record_arrival(tick, kStartTime + time + delay, 40ms + (is_queue ? delay : 0s));
+    }
+    EXPECT_NEAR(clock.get_rate_estimator().get_rate(), is_queue ? 1 : 1 / 1.02, 1e-3);
+  }
+}
+
 }  // namespace
 }  // namespace tickwire

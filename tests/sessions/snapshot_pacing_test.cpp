@@ -242,6 +242,22 @@ TEST(SnapshotPacingTest, LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsView
   EXPECT_LE(measure_view_ages(cluster, client, 10s).get_max(), 1500);
 }
 
+// A change of timing can let one seed pass, so the promise is asserted for a range of seeds.
+TEST(SnapshotPacingKnownIssueTest, LossyLinkThatBarelyCarriesTheChangesGetsViews) {
+  const double demand = measure_demand(100);
+  double max_age_ms = 0;
+  for (std::uint64_t seed = 1; seed <= 20 && max_age_ms <= 1500; ++seed) {
+    SessionCluster cluster(make_spec(kBallCount), 1);
+    SessionClient& client = cluster.join_client("alice", {.loss_percent = 0, .nat = false});
+    client.link = LinkModel(
+        {.loss_percent = 10, .downlink_kbit_s = demand / 4, .queue_ms = 1000, .nat = false}, seed,
+        cluster.now);
+    cluster.run_for(10s);
+    max_age_ms = measure_view_ages(cluster, client, 10s).get_max();
+  }
+  expect_known_failure([&] { EXPECT_LE(max_age_ms, 1500); });
+}
+
 // A client retains only six views of this world.
 TEST(SnapshotPacingTest, ChainedSnapshotsDoNotEvictTheAcknowledgedViews) {
   MatchSpec spec = make_spec(20'000);

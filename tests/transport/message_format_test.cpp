@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <limits>
+#include <numeric>
 
 #include "support/recording_sink.h"
 #include "transport/client_message.h"
@@ -33,6 +34,12 @@ InputEntry draw_entry(Random& random) {
     return random.draw_bits() % (random.draw_bool(0.5) ? 3 : kMaxWireCounter);
   };
   entry.view_time = {draw_tick(), draw_tick(), static_cast<std::uint8_t>(random.draw_bits())};
+  const std::size_t entered_count =
+      random.draw_bool(0.2) ? random.draw_int(1, kMaxEnteredObjectCount) : 0;
+  for (int index = -1; entry.entered_indices.size() < entered_count;) {
+    index += random.draw_int(1, 1000);
+    entry.entered_indices.push_back(static_cast<std::uint16_t>(index));
+  }
   return entry;
 }
 
@@ -54,6 +61,15 @@ TEST(InputBlockTest, ReaderGetsExactlyTheEntriesThatItLacks) {
     ASSERT_FALSE(read_input_block(kFields, first_sequence, std::span(block).first(block.size() - 1),
                                   decoded));
   }
+}
+
+TEST(InputBlockTest, TooManyEnteredObjectsAreMalformed) {
+  std::vector entries{InputEntry{.input = {{0, 0, 7, -2, 0}}}};
+  entries[0].entered_indices.resize(kMaxEnteredObjectCount + 1);
+  std::iota(entries[0].entered_indices.begin(), entries[0].entered_indices.end(), 0);
+  Bytes block;
+  write_input_block(kFields, 1, entries, block);
+  EXPECT_FALSE(read_input_block(kFields, 1, block, entries));
 }
 
 TEST(InputBlockTest, AngleThatWrapsCostsAsLittleAsOneThatDoesNot) {

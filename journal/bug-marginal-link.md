@@ -1,0 +1,24 @@
+# Open: views stall on a lossy link that barely carries the world's changes
+
+**Found by** a change of one bit per input, which made `LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsViews` fail. The
+first guess, that the client's new clock rate estimator took the queue for drift, was wrong: its rate stayed 1.
+
+**Cause.** The test's link carries 14 kB/s with 10% loss, and the world's changes alone take about 10 kB/s. A lost delta
+makes the next one larger. After a few losses the baseline has left the history, and each full snapshot takes 2 s and fails
+more often than a delta. The test's limit of 1,500 ms holds for its seed, but for only 11 of 40.
+
+**Attempts**, all simulated with 40 link seeds. Each rule applied only while the link was reported as too slow, except the first two.
+
+| Rule | Seeds within 1,500 ms, 10% outages | Worst age in s | Seeds, 5% uniform loss |
+| --- | --- | --- | --- |
+| None | 11 | 8.5 | 33 |
+| Count shard gaps of up to 200 ms for the burst rate | 13 | 11.3 | not run |
+| Never classify the link as stalling | 11 | 9.0 | not run |
+| Use the whole rate, and no minimum of parity | 20 | 7.4 | 29 |
+| Also always chain | 24 | 6.4 | 26 |
+| Instead send each delta in one burst | 22 | 7.0 | 22 |
+
+No rule was kept: each gain with outages was a loss with uniform loss. With a queue of 250 ms instead of 1,000, which
+holds two datagrams, no seed was within the limit under any rule, and the worst got no view for 15 s.
+
+**Test.** `SnapshotPacingKnownIssueTest.LossyLinkThatBarelyCarriesTheChangesGetsViews`.
