@@ -96,6 +96,7 @@ void print_sweep_summary(const SweepSummary& summary, bool prints_json) {
                         {"primary_change_count", summary.primary_change_count},
                         {"matches_aborted", summary.aborted_match_count},
                         {"matches_unresolved", summary.unresolved_match_count},
+                        {"reused_ids", summary.reused_id_count},
                         {"checked",
                          {{"inputs", summary.checked.inputs},
                           {"events", summary.checked.events},
@@ -105,9 +106,11 @@ void print_sweep_summary(const SweepSummary& summary, bool prints_json) {
     fmt::print("{}\n", report.dump(2));
     return;
   }
-  fmt::print("{} seeds: {} faults, {} primary changes, {} aborted and {} unresolved matches\n",
-             summary.seed_count, summary.fault_count, summary.primary_change_count,
-             summary.aborted_match_count, summary.unresolved_match_count);
+  fmt::print(
+      "{} seeds: {} faults, {} primary changes, {} aborted and {} unresolved matches, {} reused "
+      "ids\n",
+      summary.seed_count, summary.fault_count, summary.primary_change_count,
+      summary.aborted_match_count, summary.unresolved_match_count, summary.reused_id_count);
   fmt::print(
       "checked: {} inputs, {} events, {} snapshots, {} records, {} deletions of outbox files\n",
       summary.checked.inputs, summary.checked.events, summary.checked.snapshots,

@@ -187,6 +187,17 @@ bool was_majority_killed(const RunState& state, const TrackedMatch& match,
                               });
 }
 
+// Witnesses propose nothing, so they cannot abort such a match.
+bool has_lost_all_replicas(const RunState& state, const TrackedMatch& match,
+                           const TimeInterval& interval) {
+  return holds_in_any_configuration(
+      match, interval, [&](Members replicas, const TimeInterval& part) {
+        return std::ranges::all_of(replicas, [&](const PlacedReplica& replica) {
+          return part.overlaps_any(list_hits(state, replica, disables_voters));
+        });
+      });
+}
+
 TimeInterval extend_start(const TimeInterval& interval, Duration duration) {
   return {interval.start - duration, interval.end};
 }
@@ -475,7 +486,8 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
              (match.end_request_time != kNever && had_no_quorum(state, match, interval));
     case Incident::Kind::kUnresolved:
       return state.options.allows_aborts ||
-             had_no_quorum(state, match, extend_start(interval, kRecoveryTime));
+             had_no_quorum(state, match, extend_start(interval, kRecoveryTime)) ||
+             has_lost_all_replicas(state, match, extend_start(interval, kRecoveryTime));
   }
   return false;
 }
@@ -515,7 +527,8 @@ std::string_view describe_check(Incident::Kind kind) {
        "seconds with fewer than 20 snapshots on a link that carries them",
        "requests or joins had no outcome", "clients or matches did not drain",
        "standbys diverged, so the game is not deterministic or its save and load omit state",
-       "answers had the phase unresolved, though no faults took a majority of the voters"});
+       "answers had the phase unresolved, though no faults took all replicas or a majority of the "
+       "voters"});
   return kDescriptions.at(static_cast<std::size_t>(kind));
 }
 

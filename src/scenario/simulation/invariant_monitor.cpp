@@ -57,6 +57,15 @@ MatchRecord InvariantMonitor::get_newest_record(const std::string& match_id) con
   return {.config = history.records.rbegin()->second, .revision = history.records.rbegin()->first};
 }
 
+std::size_t InvariantMonitor::count_incarnations(const std::string& match_id) const {
+  std::size_t count = 0;
+  for (auto entry = histories_.lower_bound({match_id, 0});
+       entry != histories_.end() && entry->first.first == match_id; ++entry) {
+    count += entry->second.records.empty() ? 0 : 1;
+  }
+  return count;
+}
+
 const InvariantMonitor::IncarnationHistory& InvariantMonitor::get_current_history(
     const std::string& match_id) const {
   static const IncarnationHistory kEmptyHistory;

@@ -30,6 +30,8 @@ class InvariantMonitor {
   // can return the record of an outcome recovery, which no quorum has decided.
   [[nodiscard]] const RecordHistory& get_records(const std::string& match_id) const;
   [[nodiscard]] MatchRecord get_newest_record(const std::string& match_id) const;
+  // Counts those that have had a record.
+  [[nodiscard]] std::size_t count_incarnations(const std::string& match_id) const;
   [[nodiscard]] const std::vector<std::string>& get_violations() const { return violations_; }
   [[nodiscard]] std::uint64_t get_checked_record_count() const { return checked_record_count_; }
 

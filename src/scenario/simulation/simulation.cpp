@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "match/match_id.h"
 #include "scenario/report/report.h"
 #include "scenario/runner/director.h"
 #include "scenario/runner/run_schedule.h"
@@ -93,8 +94,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     losses_.has_lost_disk = lost_disk_count > 0;
     losses_.has_lost_two_disks = lost_disk_count > 1;
     if (deletion_check_) {
-      std::ranges::move(check_backend(result.record.players),
-                        std::back_inserter(result.record.director.failures));
+      std::ranges::move(check_backend(result), std::back_inserter(result.record.director.failures));
       for (const auto& [match_id, match] : result.record.players.matches) {
         result.unresolved_match_count += cluster_.get_record(match_id).config.is_final() ? 0 : 1;
       }
@@ -130,9 +130,27 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
         {.handle_event = std::bind_front(&ScenarioSimulation::trace_event, this)});
   }
 
+  // A chosen id is only as unique as the store is durable. The histories of the clients and of the
+  // backend name no incarnation, so only the InvariantMonitor checks the matches that share an id.
+  void remove_reused_ids(SimulationResult& result) {
+    result.reused_id_count = std::erase_if(result.record.players.matches, [&](const auto& entry) {
+      const std::string& match_id = entry.first;
+      if (cluster_.get_monitor().count_incarnations(match_id) < 2) {
+        return false;
+      }
+      if (losses_.store_loss_times.empty() || is_generated_match_id(match_id)) {
+        result.record.director.failures.push_back(
+            fmt::format("two matches have the id {}", match_id));
+      }
+      return true;
+    });
+  }
+
   // Undoes the faults, and checks what the backend gets then and got before.
-  std::vector<std::string> check_backend(const PlayerRecord& players) {
+  std::vector<std::string> check_backend(SimulationResult& result) {
     stop_scenario();
+    const PlayerRecord& players = result.record.players;
+    remove_reused_ids(result);
     std::vector<std::string> failures =
         check_results(cluster_, scenario_.cluster, players, losses_, backend_.get_histories());
     for (const auto& [match_id, match] : players.matches) {

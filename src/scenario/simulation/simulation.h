@@ -24,6 +24,7 @@ struct SimulationResult {
   std::uint64_t checked_deletion_count = 0;  // Of outbox files.
   std::uint64_t checked_record_count = 0;
   std::uint64_t unresolved_match_count = 0;  // After all faults were undone.
+  std::uint64_t reused_id_count = 0;  // Chosen ids with two matches, after the store lost data.
 };
 
 // The result depends only on `scenario` and `application`. Several threads may call it at once.

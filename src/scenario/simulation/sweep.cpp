@@ -102,6 +102,7 @@ class Sweep {
     summary_.primary_change_count += director.primary_change_count;
     summary_.aborted_match_count += director.aborted_match_ids.size();
     summary_.unresolved_match_count += result.unresolved_match_count;
+    summary_.reused_id_count += result.reused_id_count;
     summary_.checked_record_count += result.checked_record_count;
     summary_.checked_deletion_count += result.checked_deletion_count;
     summary_.checked.inputs += result.check_result.checked.inputs;

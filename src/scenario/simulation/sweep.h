@@ -41,6 +41,7 @@ struct SweepSummary {
   std::uint64_t aborted_match_count = 0;
   CheckCounts checked;
   std::uint64_t unresolved_match_count = 0;
+  std::uint64_t reused_id_count = 0;
   std::uint64_t checked_record_count = 0;
   std::uint64_t checked_deletion_count = 0;
 };
