@@ -32,6 +32,13 @@ bool is_before_watermark(const MatchReport& report, WallTime prune_watermark) {
   return report.activity != MatchActivity::kLive && time != WallTime() && time < prune_watermark;
 }
 
+// Such a report may be of a pruned match, and has nothing that a backend could read.
+bool is_undated(const MatchReport& report) {
+  return report.activity == MatchActivity::kUnknown && !report.record.is_final() &&
+         report.creation_time == WallTime() &&
+         std::ranges::all_of(report.copies, &ResultCopy::is_lost);
+}
+
 MatchReceipt make_receipt(const MatchRow& row, std::size_t copy_count) {
   return {.has_final_record = row.has_final_record(),
           .is_acknowledged = row.match.is_acknowledged,
@@ -167,6 +174,9 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
   if (is_new && is_before_watermark(report, cluster_.prune_watermark)) {
     return {.is_pruned = true, .next_events = next_events};
   }
+  if (is_new && cluster_.prune_watermark != WallTime() && is_undated(report)) {
+    return {.next_events = next_events};
+  }
   StoredMatch& match = row_.match;
   const bool was_final = row_.has_final_record();
   bool is_changed = is_new || changes_row(report, row_);
@@ -196,7 +206,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
       set_acknowledged(match.is_acknowledged && !has_new_content);
       is_changed = true;
     }
-    row_.is_complete = !after.result.may_lack_events;
+    row_.is_complete = row_.has_final_record() && !after.result.may_lack_events;
     is_changed |= row_.is_complete;
   }
 

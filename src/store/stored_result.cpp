@@ -94,6 +94,37 @@ bool has_last_frame(const MatchConfig& record, const ResultCopy& copy) {
           (record.phase == MatchPhase::kEnded && record.has_member(copy.replica_id)));
 }
 
+// Returns the copy that defines the end of the result. A later primary may have replaced the
+// unsaved frames of an unlisted replica of an earlier term, so that copy counts only up to its
+// saved tick.
+std::optional<ResultCopy> select_best_copy(const MatchConfig& record,
+                                           std::span<const ResultCopy> copies) {
+  std::optional<ResultCopy> best;
+  std::optional<ResultCopy> best_superseded;
+  for (ResultCopy copy : copies) {
+    const bool is_in_final_log = record.complete_position &&
+                                 copy.position.term == record.complete_position->term &&
+                                 copy.position <= *record.complete_position;
+    const bool is_superseded =
+        copy.position.term < record.term && !record.has_member(copy.replica_id) && !is_in_final_log;
+    if (is_superseded && copy.saved_tick < copy.position.tick) {
+      copy.position.tick = copy.saved_tick;
+      copy.event_count = copy.saved_event_count;
+      copy.is_over = false;
+    }
+    const auto get_rank = [&](const ResultCopy& value) {
+      return std::tuple(is_superseded ? value.position.tick : 0, value.position, value.is_over);
+    };
+    std::optional<ResultCopy>& target = is_superseded ? best_superseded : best;
+    if (!copy.is_lost && (!target || get_rank(copy) > get_rank(*target))) {
+      target = std::move(copy);
+    }
+  }
+  return best && (!best_superseded || best->position.tick >= best_superseded->position.tick)
+             ? best
+             : best_superseded;
+}
+
 }  // namespace
 
 bool MergedCopies::has_content_of(const MergedCopies& later) const {
@@ -108,18 +139,14 @@ MergedCopies merge_copies(const MatchConfig& record, std::span<const ResultCopy>
   MergedCopies merged;
   StoredResult& result = merged.result;
   list_absent_nodes(record, copies, result);
-  const ResultCopy* best = nullptr;
   for (const ResultCopy& copy : copies) {
     if (!copy.is_lost) {
       result.saved_tick =
           std::max(result.saved_tick, std::min(copy.saved_tick, copy.position.tick));
-      if (best == nullptr ||
-          std::tie(copy.position, copy.is_over) > std::tie(best->position, best->is_over)) {
-        best = &copy;
-      }
     }
   }
-  if (best == nullptr) {
+  const std::optional<ResultCopy> best = select_best_copy(record, copies);
+  if (!best) {
     return merged;
   }
   const bool is_final = std::ranges::any_of(copies, [&](const ResultCopy& copy) {

@@ -21,14 +21,13 @@ class AbortedResultTest : public ArchiveTest {
     ASSERT_GE(live_events.size(), event_count + 10);
   }
 
-  void restart_all_nodes_and_wait_for_abort() {
+  void restart_all_nodes() {
     stop_cluster();
     for (int index = 0; index < cluster->get_node_count(); ++index) {
       cluster->get_node(index).set_conditions({});
     }
     restart_cluster_after_power_loss();
     cluster->run_for(30s);
-    ASSERT_EQ(read_record().phase, MatchPhase::kAborted);
   }
 };
 
@@ -46,8 +45,13 @@ TEST_F(AbortedResultTest, HasTheEventsThatOnlyARemovedStandbyStillHolds) {
     ASSERT_TRUE(cluster->run_until([&] { return read_record().standbys.size() == 1; }, 2s));
     cluster->run_for(delay);
     find_node(match.standbys[1]).wipe_disk();
-    restart_all_nodes_and_wait_for_abort();
-    expect_complete_archive();
+    restart_all_nodes();
+    // The empty disk cannot prove that its voter did not end the match.
+    EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}).phase, MatchPhase::kUnresolved);
+    std::vector<Event> stored_events;
+    append_events(read_page(1, 0), stored_events);
+    stored_events.resize(live_events.size());
+    EXPECT_TRUE(stored_events == live_events);
   }
 }
 
@@ -58,7 +62,8 @@ TEST_F(AbortedResultTest, SaysThatItMayLackEventsAfterTwoDisksAreRestored) {
   for (const ReplicaEndpoint& standby : match.standbys) {
     find_node(standby).restore_stale_disk();
   }
-  restart_all_nodes_and_wait_for_abort();
+  restart_all_nodes();
+  ASSERT_EQ(read_record().phase, MatchPhase::kAborted);
   EXPECT_THAT(read_page(live_events.size(), 0).events, testing::IsEmpty());
   EXPECT_TRUE(call<MatchResult>(GetResultRequest{"m"}).may_lack_events);
 }
@@ -68,7 +73,8 @@ TEST_F(AbortedResultTest, IsKnownToBeCompleteIfThePrimaryHasOutlivedTheMatch) {
   std::ignore = get_error(SendCommandRequest{"m", "throw"});
   cluster->run_for(1s);
   EXPECT_FALSE(expect_complete_archive().may_lack_events);
-  restart_all_nodes_and_wait_for_abort();
+  restart_all_nodes();
+  ASSERT_EQ(read_record().phase, MatchPhase::kAborted);
   EXPECT_FALSE(expect_complete_archive().may_lack_events);
 }
 

@@ -38,9 +38,11 @@ TEST_F(DamagedCloseRecordTest, CorruptSegmentHeaderDoesNotRepeatARecovery) {
   EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}).phase, MatchPhase::kEnded);
 }
 
-TEST_F(DamagedCloseRecordTest, LaterMatchWithAnAcknowledgedIdIsRecovered) {
+TEST_F(DamagedCloseRecordTest, LaterMatchWithAPrunedIdIsRecovered) {
   call<std::monostate>(AcknowledgeResultRequest{"m"});
   restart_node();
+  cluster->run_for(1s);
+  ASSERT_EQ(get_store_data().execute(StorePrune{1s})->match_count, 1U);
   create_match("m");
   cluster->run_for(1s);
   restart_node();

@@ -1,17 +1,14 @@
 // Archive files, scratch files and segments that are corrupt, truncated or unreadable.
-#include "journal/archive_origins.h"
-#include "node/archive_fixture.h"
-#include "support/known_failure.h"
+#include "node/upload_fixture.h"
 
 namespace tickwire::test {
 namespace {
 
 using testing::Contains;
 using testing::Field;
-using testing::HasSubstr;
 using testing::IsEmpty;
 
-class DamagedCopyTest : public ArchiveTest {
+class DamagedCopyTest : public UploadTest {
  protected:
   void create_storm_match(int standby_count, int storm_count,
                           const SimulatedClusterOptions& options) {
@@ -30,16 +27,16 @@ class DamagedCopyTest : public ArchiveTest {
   }
 
   std::vector<SimulatedNode*> finish_with_two_copies(int node_count = 4) {
-    create_storm_match(1, 3, {.cluster = {.node_count = node_count}});
+    create_storm_match(1, 3, {.cluster = {.node_count = node_count}, .outbox_retention = 10min});
     end_match();
     std::vector<SimulatedNode*> holders = find_holders();
     EXPECT_EQ(holders.size(), 2U);
     return holders;
   }
 
-  // Returns with "m" finished and "running" not, and both nodes down.
+  // Returns with "m" finished and "running" not, both nodes down, and no row of "m".
   SimulatedNode& crash_both_nodes() {
-    create_storm_match(1, 3, {.cluster = {.node_count = 2}});
+    create_storm_match(1, 3, {.cluster = {.node_count = 2}, .outbox_retention = 10min});
     end_match();
     MatchSpec spec = make_test_spec("running");
     spec.standby_count = 1;
@@ -47,6 +44,7 @@ class DamagedCopyTest : public ArchiveTest {
     cluster->run_for(1s);
     cluster->get_node(0).kill();
     cluster->get_node(1).kill();
+    delete_record();
     return cluster->get_node(0);
   }
 
@@ -58,64 +56,52 @@ class DamagedCopyTest : public ArchiveTest {
 
   SimulatedNode& find_primary_node() { return cluster->find_node(match.primary.worker.node); }
 
-  std::string archive_name = make_archive_name("m");
+  static std::string get_name(SimulatedNode& node) {
+    return list_files(node, "outbox-m.").at(0).name;
+  }
+
+  static std::vector<std::string> list_match_ids(SimulatedNode& node) {
+    std::vector<std::string> match_ids;
+    std::ranges::transform(*list_outbox_files(node.get_disk()), std::back_inserter(match_ids),
+                           &OutboxFile::match_id);
+    return match_ids;
+  }
+
+  // Afterwards only the files and the journals have the result.
+  void delete_record() { get_store_data().delete_match("m"); }
 };
 
-TEST_F(DamagedCopyTest, CopyWithABadSectorIsReplacedAndDeletedByTheAcknowledgement) {
+TEST_F(DamagedCopyTest, CopyWithABadSectorIsRebuiltAndDeletedAfterTheRetention) {
   const std::vector<SimulatedNode*> holders = finish_with_two_copies();
-  holders[0]->get_disk().set_bad_sector(archive_name, 100000);
+  holders[0]->get_disk().set_bad_sector(get_name(*holders[0]), 100000);
   cluster->run_for(25s);
   holders[1]->kill();
+  delete_record();
   cluster->run_for(5s);
   expect_complete_archive();
+  EXPECT_TRUE(verify_archive(holders[0]->get_disk(), get_name(*holders[0])).is_ok());
 
   holders[1]->restart();
   cluster->run_for(1s);
   call<std::monostate>(AcknowledgeResultRequest{"m"});
-  cluster->run_for(10s);
+  cluster->run_for(10min + 10s);
   EXPECT_THAT(find_holders(), IsEmpty());
 }
 
-TEST_F(DamagedCopyTest, CopyWithABadSectorIsRewrittenIfNoOtherMachineExists) {
-  const std::vector<SimulatedNode*> holders = finish_with_two_copies(2);
-  holders[0]->get_disk().set_bad_sector(archive_name, 100000);
-  cluster->run_for(25s);
-  EXPECT_TRUE(ArchiveReader::open(holders[0]->get_disk(), archive_name)->verify_events().is_ok());
-}
-
-TEST_F(DamagedCopyTest, TruncatedCopyIsReplacedBeforeItsNextAudit) {
+TEST_F(DamagedCopyTest, TruncatedCopyIsRebuilt) {
   const std::vector<SimulatedNode*> holders = finish_with_two_copies();
   cluster->run_for(90s);
   MemoryFileSystem& disk = holders[0]->get_disk();
+  const std::string name = get_name(*holders[0]);
   Bytes bytes;
-  ASSERT_TRUE(disk.read_file(archive_name, 0, 100000, bytes).is_ok());
-  ASSERT_TRUE(disk.remove_file(archive_name).is_ok());
-  ASSERT_TRUE((*disk.create_file(archive_name))->append(bytes).is_ok());
+  ASSERT_TRUE(disk.read_file(name, 0, 100000, bytes).is_ok());
+  ASSERT_TRUE(disk.remove_file(name).is_ok());
+  ASSERT_TRUE((*disk.create_file(name))->append(bytes).is_ok());
   cluster->run_for(15s);
   holders[1]->kill();
+  delete_record();
   cluster->run_for(5s);
   expect_complete_archive();
-}
-
-TEST_F(DamagedCopyTest, CorruptFileIsKeptUntilTheAcknowledgement) {
-  SimulatedNode& holder = *finish_with_two_copies()[0];
-  holder.get_disk().corrupt_byte(archive_name, 100000);
-  cluster->run_for(20s);
-  EXPECT_EQ(list_files(holder, archive_name + ".corrupt").size(), 1U);
-  call<std::monostate>(AcknowledgeResultRequest{"m"});
-  cluster->run_for(10s);
-  EXPECT_THAT(list_files(holder, archive_name), IsEmpty());
-}
-
-TEST_F(DamagedCopyTest, CorruptOriginsFileIsReportedAndRepaired) {
-  SimulatedNode& holder = *finish_with_two_copies()[0];
-  holder.kill();
-  const ArchiveOrigins origins = *read_archive_origins(holder.get_disk());
-  holder.get_disk().corrupt_byte("origins.two", 3);
-  holder.restart();
-  cluster->run_for(2s);
-  EXPECT_THAT(events, Contains(Field(&NodeEvent::detail, HasSubstr("origins.two, offset 0"))));
-  EXPECT_EQ(*read_origins_file(holder.get_disk(), "origins.two"), origins);
 }
 
 TEST_F(DamagedCopyTest, UnreadableSegmentHidesNoArchiveFileAndIsRecoveredByALaterStart) {
@@ -129,7 +115,7 @@ TEST_F(DamagedCopyTest, UnreadableSegmentHidesNoArchiveFileAndIsRecoveredByALate
   node.get_disk().set_unreadable_file({});
   node.restart();
   cluster->run_for(1s);
-  EXPECT_THAT(*list_archives(node.get_disk()), Contains("running"));
+  EXPECT_THAT(list_match_ids(node), Contains("running"));
 }
 
 TEST_F(DamagedCopyTest, ScratchFileIsRestoredAfterManyFailedAttempts) {
@@ -155,9 +141,8 @@ TEST_F(DamagedCopyTest, LogIsClosedAlthoughItAndItsScratchFileAreDamaged) {
   end_match();
   cluster->run_for(25s);
   EXPECT_TRUE(scan_journal(node.get_disk()).logs.at(0).close);
-  EXPECT_THAT(list_files(node, "archive-"),
-              Contains(Field(&FileInfo::name, testing::EndsWith(".orphaned"))));
-  EXPECT_EQ(ArchiveReader::open(node.get_disk(), archive_name)->get_summary().first_event, 1U);
+  EXPECT_THAT(*list_outbox_files(node.get_disk()),
+              Contains(Field(&OutboxFile::first_event, testing::Gt(1U))));
   expect_complete_archive();
 }
 
@@ -167,12 +152,12 @@ TEST_F(DamagedCopyTest, NodeThatRestartsOnAFullDiskServesItsArchiveFiles) {
   node.restart();
   cluster->run_for(15s);
   expect_complete_archive();
-  EXPECT_THAT(*list_archives(node.get_disk()), testing::ElementsAre("m"));
+  EXPECT_THAT(list_match_ids(node), testing::ElementsAre("m"));
 
   call<std::monostate>(AcknowledgeResultRequest{"m"});
   node.set_conditions({});
   cluster->run_for(15s);
-  EXPECT_THAT(*list_archives(node.get_disk()), testing::ElementsAre("running"));
+  EXPECT_THAT(list_match_ids(node), Contains("running"));
 }
 
 // The other holder stays down.
@@ -182,15 +167,9 @@ class CorruptOnlyCopyTest : public DamagedCopyTest {
   static constexpr std::uint64_t kPageOffset = 100000;
 
   void restart_with_corruption(std::uint64_t offset) {
-    holder.get_disk().corrupt_byte(archive_name, offset);
+    holder.get_disk().corrupt_byte(get_name(holder), offset);
     holder.restart();
     cluster->run_for(1s);
-  }
-
-  // As at the restart of a standalone node.
-  void delete_record() {
-    delete_key(get_match_key("m"));
-    delete_key(get_claim_key("m"));
   }
 
   void remove_segments() {
@@ -203,10 +182,9 @@ class CorruptOnlyCopyTest : public DamagedCopyTest {
     call<std::monostate>(AcknowledgeResultRequest{"m"});
     cluster->run_for(100ms);
     holder.kill();
-    delete_key(get_match_key("m"));
     holder.restart();
     cluster->run_for(10s);
-    EXPECT_FALSE(has_record());
+    EXPECT_THAT(get_error(GetResultRequest{"m"}), is_error(StatusCode::kNotFound, "acknowledged"));
   }
 
   SimulatedNode& holder = crash_both_nodes();
@@ -216,18 +194,19 @@ TEST_F(CorruptOnlyCopyTest, IsRebuiltFromItsLog) {
   restart_with_corruption(kPageOffset);
   EXPECT_FALSE(expect_complete_archive().may_lack_events);
   expect_final_acknowledgement();
-  EXPECT_THAT(list_files(holder, archive_name), IsEmpty());
 }
 
-TEST_F(CorruptOnlyCopyTest, IsRebuiltWhenAReadFindsTheCorruption) {
+TEST_F(CorruptOnlyCopyTest, IsRebuiltWhenAnUploadFindsTheCorruption) {
+  block_uploads();
   holder.restart();
   cluster->run_for(1s);
-  holder.get_disk().corrupt_byte(archive_name, kPageOffset);
+  holder.get_disk().corrupt_byte(get_name(holder), kPageOffset);
+  cluster->get_store().set_interceptor({});
+  cluster->run_for(5s);
   expect_complete_archive();
 }
 
-TEST_F(CorruptOnlyCopyTest, IsRebuiltWithoutItsHeaderAndRecord) {
-  delete_record();
+TEST_F(CorruptOnlyCopyTest, IsRebuiltWithoutItsHeader) {
   restart_with_corruption(kHeaderOffset);
   EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
   expect_final_acknowledgement();
@@ -237,7 +216,7 @@ TEST_F(CorruptOnlyCopyTest, IsRebuiltByALaterStartIfTheDiskIsFull) {
   holder.set_conditions({.is_disk_full = true});
   restart_with_corruption(kPageOffset);
   cluster->run_for(5s);
-  ASSERT_EQ(list_files(holder, archive_name + kCorruptSuffix).size(), 1U);
+  ASSERT_FALSE(verify_archive(holder.get_disk(), get_name(holder)).is_ok());
   holder.kill();
   holder.set_conditions({});
   holder.restart();
@@ -247,7 +226,6 @@ TEST_F(CorruptOnlyCopyTest, IsRebuiltByALaterStartIfTheDiskIsFull) {
 
 TEST_F(CorruptOnlyCopyTest, KeepsItsResultAndLaterEventsWithoutALog) {
   remove_segments();
-  delete_record();
   restart_with_corruption(kPageOffset);
   const auto result = call<MatchResult>(GetResultRequest{"m"});
   EXPECT_TRUE(result.may_lack_events);
@@ -263,15 +241,13 @@ TEST_F(CorruptOnlyCopyTest, KeepsItsResultAndLaterEventsWithoutALog) {
 
 TEST_F(CorruptOnlyCopyTest, KeepsItsResultIfTheLastPageIsCorrupt) {
   remove_segments();
-  delete_record();
-  restart_with_corruption(list_files(holder, archive_name).at(0).size - 30);
+  restart_with_corruption(list_files(holder, "outbox-m.").at(0).size - 30);
   EXPECT_GE(call<MatchResult>(GetResultRequest{"m"}).missing_event_count, live_events.size());
   expect_final_acknowledgement();
 }
 
 TEST_F(CorruptOnlyCopyTest, ResultWithoutHeaderAndLogIsUnavailableUntilAnotherHolderReturns) {
   remove_segments();
-  delete_record();
   restart_with_corruption(kHeaderOffset);
   cluster->run_for(20s);
   EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kUnavailable);
@@ -280,37 +256,40 @@ TEST_F(CorruptOnlyCopyTest, ResultWithoutHeaderAndLogIsUnavailableUntilAnotherHo
   EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
 }
 
-TEST_F(CorruptOnlyCopyTest, FileWithoutHeaderDoesNotReserveTheIdOfAnAcknowledgedMatch) {
+TEST_F(CorruptOnlyCopyTest, IsKeptBeyondTheRetentionUntilTheAcknowledgement) {
   remove_segments();
   restart_with_corruption(kHeaderOffset);
-  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  cluster->run_for(15min);
+  EXPECT_THAT(list_match_ids(holder), Contains("m"));
+  call<std::monostate>(AcknowledgeResultRequest{.match_id = "m", .result_revision = 0});
   cluster->run_for(20s);
-  holder.kill();
-  delete_key(get_match_key("m"));
-  holder.restart();
-  cluster->run_for(20s);
-  EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kNotFound);
-  EXPECT_EQ(list_files(holder, archive_name).size(), 1U);
+  EXPECT_THAT(list_match_ids(holder), testing::Not(Contains("m")));
 }
 
-using DamagedCopyKnownIssueTest = CorruptOnlyCopyTest;
-
-TEST_F(DamagedCopyKnownIssueTest, OnlyCopyWithoutHeaderAndLogIsReportedAsDataLoss) {
+TEST_F(CorruptOnlyCopyTest, OnlyCopyWithoutHeaderAndLogIsReportedAsDataLoss) {
   SimulatedNode& other_holder = cluster->get_node(1);
-  for (const FileInfo& file : list_files(other_holder, "")) {
+  for (const FileInfo& file : list_files(other_holder, "outbox-m.")) {
     ASSERT_TRUE(other_holder.get_disk().remove_file(file.name).is_ok());
   }
   remove_segments();
-  delete_record();
   restart_with_corruption(kHeaderOffset);
-  ASSERT_EQ(list_files(holder, archive_name + kCorruptSuffix).size(), 1U);
   other_holder.restart();
   cluster->run_for(20s);
-  expect_known_failure(
-      [&] { EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kDataLoss); });
+  EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kDataLoss);
 }
 
-TEST_F(DamagedCopyKnownIssueTest, IdIsFreeIfTheHolderIsDownFromTheAcknowledgementToTheExpiry) {
+// The empty data directory may not be the one that has the file.
+TEST_F(CorruptOnlyCopyTest, ResultWaitsForAHolderThatReturnsWithAnEmptyDisk) {
+  cluster->get_node(1).wipe_disk();
+  remove_segments();
+  restart_with_corruption(kHeaderOffset);
+  cluster->get_node(1).restart();
+  cluster->run_for(20s);
+  EXPECT_THAT(get_error(GetResultRequest{"m"}),
+              is_error(StatusCode::kUnavailable, "waits for node-1"));
+}
+
+TEST_F(CorruptOnlyCopyTest, DoesNotReserveTheIdOfAPrunedMatch) {
   remove_segments();
   restart_with_corruption(kHeaderOffset);
   holder.kill();
@@ -318,21 +297,12 @@ TEST_F(DamagedCopyKnownIssueTest, IdIsFreeIfTheHolderIsDownFromTheAcknowledgemen
   cluster->run_for(1s);
   call<std::monostate>(AcknowledgeResultRequest{"m"}, /*node_index=*/1);
   cluster->run_for(20s);
-  delete_key(get_match_key("m"));  // As at the record's expiry.
+  ASSERT_EQ(get_store_data().execute(StorePrune{10s})->match_count, 1U);
   holder.restart();
   cluster->run_for(20s);
-  const StatusCode status_code = get_error(GetResultRequest{"m"}).get_code();
+  EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kNotFound);
   MatchSpec spec = make_test_spec("m");
   spec.standby_count = 1;
-  const Status creation_status = get_error(CreateMatchRequest{spec});
-  expect_known_failure([&] { EXPECT_EQ(status_code, StatusCode::kNotFound); });
-  expect_known_failure([&] { EXPECT_TRUE(creation_status.is_ok()); });
-
-  // Only the corrupt file reserves the id.
-  holder.kill();
-  ASSERT_TRUE(holder.get_disk().remove_file(archive_name + kCorruptSuffix).is_ok());
-  holder.restart();
-  cluster->run_for(20s);
   call<MatchStatus>(CreateMatchRequest{spec});
 }
 

@@ -1,6 +1,5 @@
-// A record from a backup lists a standby that has since been replaced, and has deleted its copy.
+// A record from a backup lists a standby that has since been replaced.
 #include "node/result_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -9,7 +8,7 @@ class FormerMemberTest : public ResultTest {
  protected:
   void SetUp() override {
     play_match();
-    backup = get_store_data();
+    backup = create_backup();
     standby = &get_node(match.standbys.at(0));
   }
 
@@ -18,13 +17,12 @@ class FormerMemberTest : public ResultTest {
     cluster->run_for(10s);
     standby->restart();
     cluster->run_for(10s);
-    ASSERT_THAT(find_holders(), testing::IsEmpty());
   }
 
   // Returns `missing_nodes` of the result.
   std::vector<std::string> restore_backup() {
     stop_cluster();
-    get_store_data() = backup;
+    get_store_data().restore_backup(backup);
     restart_cluster_after_power_loss();
     cluster->run_for(60s);
     const MatchResult result = expect_complete_archive();
@@ -32,11 +30,7 @@ class FormerMemberTest : public ResultTest {
     return result.missing_nodes;
   }
 
-  void expect_missing_standby_after_restore() {
-    EXPECT_THAT(restore_backup(), testing::ElementsAre(match.standbys.at(0).worker.node));
-  }
-
-  MemoryStore backup;
+  Bytes backup;
   SimulatedNode* standby = nullptr;
 };
 
@@ -45,46 +39,36 @@ TEST_F(FormerMemberTest, MissingNodesNamesNoRunningNodeAfterARestore) {
   EXPECT_THAT(restore_backup(), testing::IsEmpty());
 }
 
-TEST_F(FormerMemberTest, UnreachableNodeStaysMissing) {
+TEST_F(FormerMemberTest, UnreachableFormerMemberIsNotMissing) {
   replace_standby();
   standby->set_conditions({.is_partitioned = true});
   stop_cluster();
-  get_store_data() = backup;
+  get_store_data().restore_backup(backup);
   restart_cluster_after_power_loss();
   cluster->run_for(60s);
   EXPECT_THAT(call<MatchResult>(GetResultRequest{"m"}, get_node_index(match.primary)).missing_nodes,
-              testing::ElementsAre(match.standbys.at(0).worker.node));
+              testing::IsEmpty());
 }
 
-TEST_F(FormerMemberTest, NodeWithAnUnreadableSegmentStaysMissing) {
+TEST_F(FormerMemberTest, FormerMemberWithAnUnreadableSegmentIsNotMissing) {
   standby->kill();
   cluster->run_for(10s);
   standby->get_disk().set_unreadable_file(
       make_segment_name(list_segments(standby->get_disk())->front().index));
-  expect_missing_standby_after_restore();
+  EXPECT_THAT(restore_backup(), testing::IsEmpty());
 }
 
-TEST_F(FormerMemberTest, NodeWithAnOrphanedFileStaysMissing) {
-  replace_standby();
-  MemoryFileSystem& disk = standby->get_disk();
-  ASSERT_TRUE(
-      disk.create_file(make_archive_name("m") + ".0" + std::string(kOrphanedSuffix)).is_ok());
-  ASSERT_TRUE(disk.sync_directory().is_ok());
-  expect_missing_standby_after_restore();
-}
-
-using FormerMemberKnownIssueTest = FormerMemberTest;
-
-TEST_F(FormerMemberKnownIssueTest, MissingNodesNamesNoNodeThatHasNotRestarted) {
+TEST_F(FormerMemberTest, MissingNodesNamesNoNodeThatHasNotRestarted) {
   standby->set_conditions({.is_partitioned = true});
   cluster->run_for(3s);
   standby->set_conditions({});
   cluster->run_for(10s);
-  ASSERT_THAT(find_holders(), testing::IsEmpty());
-  get_store_data() = backup;
+  get_store_data().restore_backup(backup);
   cluster->run_for(60s);
+  EXPECT_FALSE(read_record().has_member(match.standbys.at(0).id));
+  end_match();
   const MatchResult result = expect_complete_archive();
-  expect_known_failure([&] { EXPECT_THAT(result.missing_nodes, testing::IsEmpty()); });
+  EXPECT_THAT(result.missing_nodes, testing::IsEmpty());
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// An acknowledgement frees space on the holders of a cluster that have restarted on full disks.
+// The end of the retention frees space on holders that have restarted on full disks.
 #include "node/result_fixture.h"
 
 namespace tickwire::test {
@@ -7,7 +7,7 @@ namespace {
 using FullDiskAcknowledgementTest = ResultTest;
 
 TEST_F(FullDiskAcknowledgementTest, RestartedHoldersDeleteTheirCopies) {
-  play_match();
+  play_match({.cluster = {.node_count = 6}, .outbox_retention = 1min});
   end_match();
   for (SimulatedNode* holder : find_holders()) {
     holder->kill();
@@ -17,8 +17,8 @@ TEST_F(FullDiskAcknowledgementTest, RestartedHoldersDeleteTheirCopies) {
   cluster->run_for(5s);
   expect_complete_archive();
   call<std::monostate>(AcknowledgeResultRequest{"m"});
-  cluster->run_for(1s);
-  EXPECT_EQ(count_files(""), 0);
+  cluster->run_for(1min);
+  EXPECT_EQ(count_files(".twa") + count_files(".twm"), 0);
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
-// A store that loses the acknowledgement of a result.
+// A store that loses an acknowledgement offers the whole result again, within the outbox retention.
 #include "node/result_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -14,127 +13,109 @@ class LostAcknowledgementTest : public ResultTest {
     cluster->run_for(1s);
   }
 
-  // Returns a node that is down, and has the only remaining copy.
+  // Returns a holder that is down.
   SimulatedNode& acknowledge_without_one_holder() {
     SimulatedNode& holder = get_node(match.standbys.at(0));
     holder.kill();
     acknowledge_result();
-    EXPECT_EQ(count_files(""), 1);
     return holder;
   }
 
-  StatusCode get_result_code() {
-    return get_error(GetResultRequest{"m"}, find_uninvolved_node(match)).get_code();
+  // The backend recognizes the repetition by its incarnation.
+  void expect_repeated_result() {
+    const MatchResult result = expect_complete_archive();
+    EXPECT_EQ(result.phase, MatchPhase::kEnded);
+    EXPECT_EQ(result.incarnation, match.incarnation);
+    EXPECT_FALSE(result.may_lack_events);
+    acknowledge_result();
+    cluster->run_for(10s);
+    EXPECT_THAT(get_error(GetResultRequest{"m"}, find_uninvolved_node(match)),
+                is_error(StatusCode::kNotFound, "acknowledged"));
   }
 };
 
 TEST_F(LostAcknowledgementTest, ResultThatWasAcknowledgedAfterTheBackupGetsAFinalAnswer) {
-  const MemoryStore backup = get_store_data();
+  const Bytes backup = create_backup();
   end_match();
   acknowledge_result();
-  ASSERT_EQ(count_files(""), 0);
-  get_store_data() = backup;
+  get_store_data().restore_backup(backup);
   restart_cluster_after_power_loss();
   cluster->run_for(1s);
-  EXPECT_EQ(get_result_code(), StatusCode::kNotFound);
-  EXPECT_EQ(read_record().phase, MatchPhase::kEnded);
-  EXPECT_TRUE(read_record().is_result_acknowledged);
-  EXPECT_THAT(list_keys(get_claim_key("m")), testing::IsEmpty());
+  expect_repeated_result();
 }
 
-TEST_F(LostAcknowledgementTest, RunningNodesRepeatItAfterARestore) {
+TEST_F(LostAcknowledgementTest, ResultInTheBackupIsOfferedAgainWhileItsHoldersAreDown) {
   end_match();
-  const MemoryStore backup = get_store_data();
-  SimulatedNode& holder = acknowledge_without_one_holder();
-  get_store_data() = backup;
-  cluster->run_for(8s);
-  holder.restart();
-  cluster->run_for(1s);
-  EXPECT_EQ(get_result_code(), StatusCode::kNotFound);
-  EXPECT_EQ(count_files(""), 0);
+  const Bytes backup = create_backup();
+  acknowledge_result();
+  std::ranges::for_each(find_holders(), &SimulatedNode::kill);
+  get_store_data().restore_backup(backup);
+  cluster->run_for(30s);
+  expect_repeated_result();
 }
 
-TEST_F(LostAcknowledgementTest, HolderThatReturnsAfterAllKeysAreDeletedDoesNotOfferItsCopy) {
+TEST_F(LostAcknowledgementTest, RunningHoldersOfferTheResultAgainAfterTheStoreIsEmptied) {
   end_match();
   SimulatedNode& holder = acknowledge_without_one_holder();
-  delete_all_keys();
+  get_store_data().clear();
   cluster->run_for(10s);
   holder.restart();
   cluster->run_for(5s);
-  EXPECT_EQ(get_result_code(), StatusCode::kNotFound);
-  EXPECT_EQ(count_files(""), 0);
+  expect_repeated_result();
 }
 
-TEST_F(LostAcknowledgementTest, RecordThatAHolderRestoresFirstIsAcknowledgedAgain) {
+TEST_F(LostAcknowledgementTest, OneHolderOffersTheResultAgainWhileTheOthersAreDown) {
   end_match();
   SimulatedNode& holder = acknowledge_without_one_holder();
-  delete_all_keys();
+  get_node(match.primary).kill();
+  get_node(match.standbys.at(1)).kill();
+  get_store_data().clear();
   holder.restart();
   cluster->run_for(10s);
-  EXPECT_EQ(get_result_code(), StatusCode::kNotFound);
-  EXPECT_EQ(count_files(""), 0);
+  expect_repeated_result();
 }
 
-TEST_F(LostAcknowledgementTest, ClaimOfAnUnfinishedCopyIsReleased) {
+TEST_F(LostAcknowledgementTest, UnfinishedCopyThatIsUploadedFirstDoesNotShortenTheResult) {
   SimulatedNode& standby = stop_first_standby();
   end_match();
   acknowledge_result();
-  delete_all_keys();
+  get_store_data().clear();
   standby.restart();
-  ASSERT_TRUE(cluster->run_until([&] { return !list_keys(get_claim_key("m")).empty(); }, 2s));
   cluster->run_for(15s);
-  EXPECT_EQ(get_result_code(), StatusCode::kNotFound);
-  EXPECT_EQ(count_files(""), 0);
+  expect_repeated_result();
 }
 
 TEST_F(LostAcknowledgementTest, LaterMatchWithTheSameIdIsNotAcknowledged) {
   end_match();
   acknowledge_result();
-  delete_key(get_match_key("m"));
+  ASSERT_EQ(get_store_data().execute(StorePrune{500ms})->match_count, 1U);
   live_events.clear();
   play_match_on_cluster();
   end_match();
   restart_cluster_after_power_loss();
   cluster->run_for(10s);
-  EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
-}
-
-TEST_F(LostAcknowledgementTest, UnacknowledgedRecordAtTheLoggedRevisionIsReplaced) {
-  end_match();
-  const MemoryStore backup = get_store_data();
-  const MatchConfig unacknowledged_record = read_record();
-  acknowledge_result();
-  const auto read_revision = [&] { return list_keys(get_match_key("m")).at(0).revision; };
-  const Revision logged_revision = read_revision();
-  stop_cluster();
-  get_store_data() = backup;
-  while (read_revision() < logged_revision) {
-    write_record(unacknowledged_record);
-  }
-  ASSERT_EQ(read_revision(), logged_revision);
-  restart_cluster_after_power_loss();
-  cluster->run_for(3s);
-  EXPECT_TRUE(read_record().is_result_acknowledged);
+  EXPECT_EQ(expect_complete_archive().incarnation, match.incarnation);
 }
 
 // The parameter is the number of milliseconds after which the returning holder is paused.
 class AcknowledgementRaceTest : public LostAcknowledgementTest,
                                 public testing::WithParamInterface<int> {};
 
-TEST_P(AcknowledgementRaceTest, HolderRestoresNoRecordAfterTheLedgerHasGainedItsEntry) {
+TEST_P(AcknowledgementRaceTest, PausedUploadDoesNotUndoALaterAcknowledgement) {
   end_match();
   SimulatedNode& holder = acknowledge_without_one_holder();
   get_node(match.primary).kill();
   get_node(match.standbys.at(1)).kill();
-  delete_key(get_match_key("m"));
+  get_store_data().delete_match("m");
   holder.restart();
   cluster->run_for(GetParam() * 1ms);
   holder.set_conditions({.is_paused = true});
   get_node(match.primary).restart();
   cluster->run_for(300ms);
+  acknowledge_result();
   holder.set_conditions({});
   cluster->run_for(10s);
-  EXPECT_EQ(get_result_code(), StatusCode::kNotFound);
+  EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kNotFound);
 }
 
 INSTANTIATE_TEST_SUITE_P(PauseTimes, AcknowledgementRaceTest, testing::Range(0, 50));
@@ -143,77 +124,64 @@ INSTANTIATE_TEST_SUITE_P(PauseTimes, AcknowledgementRaceTest, testing::Range(0, 
 class ExpiredAcknowledgementTest : public ResultTest {
  protected:
   ExpiredAcknowledgementTest() {
-    start_cluster({.cluster = {.node_count = 6}, .record_retention = 1min});
+    start_cluster({.cluster = {.node_count = 6}, .outbox_retention = 1min});
     play_match_on_cluster();
-    running_backup = get_store_data();
+    running_backup = create_backup();
     end_match();
-    backup = get_store_data();
+    backup = create_backup();
     call<std::monostate>(AcknowledgeResultRequest{"m"}, find_uninvolved_node(match));
-    EXPECT_TRUE(cluster->run_until([&] { return !has_record(); }, 120s));
+    cluster->run_for(90s);
+    EXPECT_EQ(count_files(".twa"), 0);
+    EXPECT_EQ(get_store_data().execute(StorePrune{1min})->match_count, 1U);
+  }
+
+  // The earlier match owns the id again.
+  void expect_later_result() {
+    const auto result = call<MatchResult>(GetResultRequest{"m", match.incarnation});
+    EXPECT_EQ(result.phase, MatchPhase::kEnded);
+    EXPECT_FALSE(result.may_lack_events);
   }
 
   void restore_backup() {
     stop_cluster();
-    get_store_data() = backup;
+    get_store_data().restore_backup(backup);
     restart_cluster_after_power_loss();
     cluster->run_for(20s);
   }
 
-  MemoryStore running_backup;
-  MemoryStore backup;
+  Bytes running_backup;
+  Bytes backup;
 };
 
-TEST_F(ExpiredAcknowledgementTest, AcknowledgementIsRepeatedAfterARestore) {
+TEST_F(ExpiredAcknowledgementTest, ResultInTheBackupIsOfferedAgain) {
   restore_backup();
-  EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kNotFound);
+  EXPECT_EQ(expect_complete_archive().incarnation, match.incarnation);
 }
 
 TEST_F(ExpiredAcknowledgementTest, LaterMatchWithTheSameIdIsServedAfterARestore) {
   live_events.clear();
   play_match_on_cluster();
   end_match();
-  const Incarnation incarnation = read_record().incarnation;
   restore_backup();
-  ASSERT_EQ(count_files(kOrphanedSuffix), 0);
-  EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
-  EXPECT_EQ(read_record().incarnation, incarnation);
+  expect_later_result();
 }
 
-using ExpiredAcknowledgementKnownIssueTest = ExpiredAcknowledgementTest;
-
-TEST_F(ExpiredAcknowledgementKnownIssueTest, LaterMatchIsServedIfTheEarlierOneRanAtTheBackup) {
+TEST_F(ExpiredAcknowledgementTest, LaterMatchIsServedIfTheEarlierOneRanAtTheBackup) {
   backup = running_backup;
   live_events.clear();
   play_match_on_cluster();
   end_match();
   restore_backup();
-  ASSERT_GE(count_files(""), 2);
-  const StatusCode code = get_error(GetResultRequest{"m"}).get_code();
-  expect_known_failure([&] { EXPECT_EQ(code, StatusCode::kOk); });
+  expect_later_result();
 }
 
-TEST_F(ExpiredAcknowledgementKnownIssueTest, NoCopyIsOrphanedIfTheEarlierMatchIsOfAnOlderRelease) {
-  std::swap(get_store_data(), backup);
-  MatchConfig config = read_record();
-  config.build = "old";
-  config.incarnation = 0;
-  write_record(config);
-  std::swap(get_store_data(), backup);
-  live_events.clear();
-  play_match_on_cluster();
-  end_match();
-  restore_backup();
-  ASSERT_GE(count_files(""), 2);
-  expect_known_failure([&] { EXPECT_EQ(count_files(kOrphanedSuffix), 0); });
-}
-
-TEST_F(ExpiredAcknowledgementKnownIssueTest, NoCopyIsOrphanedIfTheAcknowledgementIsRepeatedLate) {
+TEST_F(ExpiredAcknowledgementTest, LaterMatchIsServedIfTheEarlierHoldersReturnLate) {
   const std::array earlier_members{match.primary, match.standbys.at(0), match.standbys.at(1)};
   const int node_index = find_uninvolved_node(match);
   for (const ReplicaEndpoint& member : earlier_members) {
     get_node(member).set_conditions({.is_partitioned = true});
   }
-  call<MatchStatus>(CreateMatchRequest{make_test_spec("m")}, node_index);
+  match = call<MatchStatus>(CreateMatchRequest{make_test_spec("m")}, node_index).summary;
   call<AppliedTick>(EndMatchRequest{"m"}, node_index);
   cluster->run_for(1s);
   restore_backup();
@@ -221,39 +189,7 @@ TEST_F(ExpiredAcknowledgementKnownIssueTest, NoCopyIsOrphanedIfTheAcknowledgemen
     get_node(member).set_conditions({});
   }
   cluster->run_for(20s);
-  ASSERT_GE(count_files(""), 2);
-  expect_known_failure([&] { EXPECT_EQ(count_files(kOrphanedSuffix), 0); });
-}
-
-using LostAcknowledgementKnownIssueTest = LostAcknowledgementTest;
-
-TEST_F(LostAcknowledgementKnownIssueTest, ResultIsNotOfferedWhileTheOtherHoldersAreDown) {
-  end_match();
-  SimulatedNode& holder = acknowledge_without_one_holder();
-  get_node(match.primary).kill();
-  get_node(match.standbys.at(1)).kill();
-  delete_all_keys();
-  holder.restart();
-  cluster->run_for(10s);
-  const StatusCode code = get_result_code();
-  expect_known_failure([&] { EXPECT_NE(code, StatusCode::kOk); });
-}
-
-TEST_F(LostAcknowledgementKnownIssueTest, DeletedResultGetsAFinalAnswerWhileItsHoldersAreDown) {
-  end_match();
-  const MemoryStore backup = get_store_data();
-  const std::vector<SimulatedNode*> holders = find_holders();
-  acknowledge_result();
-  ASSERT_EQ(count_files(""), 0);
-  std::ranges::for_each(holders, &SimulatedNode::kill);
-  get_store_data() = backup;
-  cluster->run_for(30s);
-  const StatusCode code = get_result_code();
-  ASSERT_THAT(code, testing::AnyOf(StatusCode::kNotFound, StatusCode::kUnavailable));
-  expect_known_failure([&] { EXPECT_EQ(code, StatusCode::kNotFound); });
-  holders.front()->restart();
-  cluster->run_for(10s);
-  EXPECT_EQ(get_result_code(), StatusCode::kNotFound);
+  expect_later_result();
 }
 
 }  // namespace

@@ -35,12 +35,13 @@ class OutboxRetentionTest : public UploadTest {
     return holder;
   }
 
-  void expect_no_match_after_restart(SimulatedNode& node) {
+  // The node reports each file that it keeps because the store has never confirmed it.
+  void expect_no_match_after_restart(SimulatedNode& node, int kept_file_count = 0) {
     node.restart();
     cluster->run_for(10s);
     EXPECT_THAT(get_error(GetResultRequest{"m"}), is_error(StatusCode::kNotFound, ""));
     EXPECT_FALSE(has_record());
-    EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 0);
+    EXPECT_EQ(count_events(NodeEventKind::kArchiveError), kept_file_count);
   }
 
   // Returns the holders of "m", which stay down while a second match takes its id.
@@ -209,7 +210,7 @@ TEST_F(OutboxRetentionTest, PrimaryThatReturnsAfterThePruningDoesNotReportAnAbor
   cluster->run_for(2s);
   call<AppliedTick>(EndMatchRequest{"m"}, node_index);
   acknowledge_and_prune();
-  expect_no_match_after_restart(primary);
+  expect_no_match_after_restart(primary, /*kept_file_count=*/1);
 }
 
 TEST_F(OutboxRetentionTest, LogFromJustBeforeAnOutageDoesNotReviveAPrunedMatch) {
@@ -220,7 +221,7 @@ TEST_F(OutboxRetentionTest, LogFromJustBeforeAnOutageDoesNotReviveAPrunedMatch) 
   primary.kill();
   cluster->run_for(20s);
   acknowledge_and_prune();
-  expect_no_match_after_restart(primary);
+  expect_no_match_after_restart(primary, /*kept_file_count=*/1);
 }
 
 TEST_F(OutboxRetentionTest, FileThatTheStoreHasNeverConfirmedIsKeptAfterThePruning) {

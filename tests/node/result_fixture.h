@@ -1,7 +1,9 @@
 // Faults and expectations for the tests of which copy of a result is served, restored or deleted.
 #pragma once
 
+#include "journal/match_export.h"
 #include "node/archive_fixture.h"
+#include "support/archive_bytes.h"
 
 namespace tickwire::test {
 
@@ -22,6 +24,32 @@ class ResultTest : public ArchiveTest {
                                      [&](const auto& file) { return file.name.ends_with(suffix); });
     }
     return count;
+  }
+
+  static std::vector<ReplicaEndpoint> list_members(const MatchConfig& config) {
+    std::vector<ReplicaEndpoint> members = config.standbys;
+    members.insert(members.begin(), config.primary);
+    return members;
+  }
+
+  Bytes create_backup() { return get_store_data().create_backup(); }
+
+  // Applies `change` to the content of the only outbox file of `node`.
+  static void edit_copy(SimulatedNode& node, const std::function<void(MatchExport&)>& change) {
+    MemoryFileSystem& disk = node.get_disk();
+    const std::string name = list_outbox_files(disk)->at(0).get_name();
+    MatchExport copy = *export_archive(*ArchiveReader::open(disk, name));
+    change(copy);
+    ASSERT_TRUE(disk.remove_file(name).is_ok());
+    ASSERT_TRUE(write_outbox_file(disk, copy.summary, copy.events).is_ok());
+  }
+
+  void restart_stopped_nodes() {
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      if (SimulatedNode& node = cluster->get_node(index); !node.is_running()) {
+        node.restart();
+      }
+    }
   }
 
   // Leaves the first standby down, with a log that lacks the events that follow.

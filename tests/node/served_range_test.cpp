@@ -1,6 +1,5 @@
-// An acknowledgement covers only the copy that the backend was served.
+// An acknowledgement covers only the revision of the result that the backend has read.
 #include "node/result_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -12,56 +11,59 @@ class ServedRangeTest : public ResultTest {
     play_match();
     SimulatedNode& stale_node = stop_first_standby();
     const MatchConfig config = read_record();
-    for (const ReplicaEndpoint& member : get_members(config)) {
+    for (const ReplicaEndpoint& member : list_members(config)) {
       get_node(member).lose_power();
     }
     stale_node.restart();
     cluster->run_for(40s);
     stale_node_index = get_node_index(match.standbys.at(0));
-    ASSERT_LT(read_last_tick(), live_events.back().tick);
+    stale_result = read_result();
+    ASSERT_LT(stale_result.last_tick, live_events.back().tick);
     get_node(config.primary).restart();
     cluster->run_for(1s);
   }
 
-  Tick read_last_tick() {
-    return call<MatchResult>(GetResultRequest{"m"}, stale_node_index).last_tick;
-  }
+  MatchResult read_result() { return call<MatchResult>(GetResultRequest{"m"}, stale_node_index); }
 
-  void acknowledge_result() {
-    call<std::monostate>(AcknowledgeResultRequest{"m"}, stale_node_index);
-    cluster->run_for(10s);
+  Status acknowledge_result(std::optional<std::uint64_t> revision) {
+    return get_error(AcknowledgeResultRequest{.match_id = "m", .result_revision = revision},
+                     stale_node_index);
   }
 
   int stale_node_index = 0;
+  MatchResult stale_result;
 };
 
 TEST_F(ServedRangeTest, CopyThatReturnsBetweenTheReadAndTheAcknowledgementIsKept) {
-  acknowledge_result();
-  EXPECT_GT(count_files(".orphaned"), 0);
+  EXPECT_THAT(acknowledge_result(stale_result.result_revision),
+              is_error(StatusCode::kFailedPrecondition, "read it again"));
+  EXPECT_EQ(read_page(live_events.size(), stale_node_index).events.at(0).event, live_events.back());
 }
 
-TEST_F(ServedRangeTest, ReturnedCopyIsKeptIfOnlyItsResultWasRead) {
-  ASSERT_GE(read_last_tick(), live_events.back().tick);
-  acknowledge_result();
-  EXPECT_GT(count_files(".orphaned"), 0);
+TEST_F(ServedRangeTest, ReturnedCopyIsKeptOnDiskAfterAnAcknowledgementWithoutARevision) {
+  ASSERT_GE(read_result().last_tick, live_events.back().tick);
+  EXPECT_TRUE(acknowledge_result(std::nullopt).is_ok());
+  cluster->run_for(10s);
+  EXPECT_THAT(find_holders(), testing::Contains(&get_node(match.primary)));
 }
 
-TEST_F(ServedRangeTest, ReturnedCopyIsDeletedIfItsEventsWereRead) {
-  expect_complete_archive();
-  acknowledge_result();
-  EXPECT_EQ(count_files(".orphaned"), 0);
-  EXPECT_THAT(find_holders(), testing::IsEmpty());
+TEST_F(ServedRangeTest, RevisionOfTheReturnedCopyCanBeAcknowledged) {
+  EXPECT_TRUE(acknowledge_result(read_result().result_revision).is_ok());
+  cluster->run_for(10s);
+  EXPECT_THAT(get_error(GetResultRequest{"m"}, stale_node_index),
+              is_error(StatusCode::kNotFound, "acknowledged"));
 }
 
-// The parameter is true if etcd has an alarm during the first read.
+// The parameter is true if the store is full during the first read.
 class ServedRangeAfterRestoreTest : public ResultTest, public testing::WithParamInterface<bool> {
  protected:
   // Reads the result from the members of a backup, and then restarts the last members.
   void SetUp() override {
     play_match();
-    const MatchConfig backup = read_record();
+    const MatchConfig first = read_record();
+    const Bytes backup = create_backup();
     // The primary is last, so that none of these copies has a later term than the backup.
-    for (const ReplicaEndpoint& member : {backup.standbys[0], backup.standbys[1], backup.primary}) {
+    for (const ReplicaEndpoint& member : {first.standbys[0], first.standbys[1], first.primary}) {
       get_node(member).kill();
       cluster->run_for(5s);
     }
@@ -69,77 +71,76 @@ class ServedRangeAfterRestoreTest : public ResultTest, public testing::WithParam
     call<AppliedTick>(EndMatchRequest{"m"}, get_node_index(last.primary));
     cluster->run_for(1s);
     stop_cluster();
-    write_record(backup);
+    get_store_data().restore_backup(backup);
     const auto restart_members = [&](const MatchConfig& config) {
-      for (const ReplicaEndpoint& member : get_members(config)) {
+      for (const ReplicaEndpoint& member : list_members(config)) {
         get_node(member).restart();
       }
     };
-    restart_members(backup);
+    restart_members(first);
     cluster->run_for(20s);
-    node_index = get_node_index(backup.primary);
-    cluster->get_store().set_alarm(GetParam());
+    node_index = get_node_index(first.primary);
+    get_store_data().set_full(GetParam());
     const auto result = call<MatchResult>(GetResultRequest{"m"}, node_index);
-    cluster->get_store().set_alarm(false);
-    ASSERT_EQ(result.phase, MatchPhase::kAborted);
-    ASSERT_THAT(result.missing_nodes, testing::IsEmpty());
+    get_store_data().set_full(false);
+    ASSERT_EQ(result.phase, MatchPhase::kUnresolved);
+    ASSERT_TRUE(result.may_lack_events);
+    stale_revision = result.result_revision;
 
     restart_members(last);
     cluster->run_for(3s);
   }
 
-  void acknowledge_result() {
-    call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
-    cluster->run_for(10s);
+  Status acknowledge_result(std::uint64_t revision) {
+    return get_error(AcknowledgeResultRequest{.match_id = "m", .result_revision = revision},
+                     node_index);
   }
 
   int node_index = 0;
+  std::uint64_t stale_revision = 0;
 };
 
 TEST_P(ServedRangeAfterRestoreTest, CopyOfMembersThatTheBackupDoesNotNameIsKept) {
-  acknowledge_result();
-  EXPECT_GT(count_files(".orphaned"), 0);
+  EXPECT_EQ(acknowledge_result(stale_revision).get_code(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
 }
 
 TEST_P(ServedRangeAfterRestoreTest, CopyWithTheEndIsKeptIfOnlyItsEventsWereRead) {
   ASSERT_TRUE(read_page(live_events.size(), node_index).is_last_page);
-  acknowledge_result();
-  EXPECT_GT(count_files(".orphaned"), 0);
+  EXPECT_EQ(acknowledge_result(stale_revision).get_code(), StatusCode::kFailedPrecondition);
 }
 
-TEST_P(ServedRangeAfterRestoreTest, CopyWithTheEndIsDeletedIfItsEventsAndResultWereRead) {
-  ASSERT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
-  acknowledge_result();
-  EXPECT_EQ(count_files(""), 0);
+TEST_P(ServedRangeAfterRestoreTest, CopyWithTheEndIsAcknowledgedIfItsResultWasRead) {
+  EXPECT_TRUE(acknowledge_result(expect_complete_archive().result_revision).is_ok());
+  cluster->run_for(10s);
+  EXPECT_EQ(get_error(GetResultRequest{"m"}, node_index).get_code(), StatusCode::kNotFound);
 }
 
-INSTANTIATE_TEST_SUITE_P(AlarmStates, ServedRangeAfterRestoreTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(FullStates, ServedRangeAfterRestoreTest, testing::Bool());
 
-using ServedRangeAlarmTest = ResultTest;
+using FullStoreResultTest = ResultTest;
 
-TEST_F(ServedRangeAlarmTest, ResultThatMayLackEventsIsReadableDuringAnAlarm) {
+TEST_F(FullStoreResultTest, ResultThatMayLackEventsIsReadableWhileTheStoreIsFull) {
   play_match();
   restart_cluster_after_power_loss();
   cluster->run_for(20s);
-  cluster->get_store().set_alarm(true);
+  get_store_data().set_full(true);
   EXPECT_TRUE(expect_complete_archive().may_lack_events);
-  cluster->get_store().set_alarm(false);
+  get_store_data().set_full(false);
   call<std::monostate>(AcknowledgeResultRequest{"m"});
   cluster->run_for(10s);
-  EXPECT_EQ(count_files(""), 0);
+  EXPECT_THAT(get_error(GetResultRequest{"m"}), is_error(StatusCode::kNotFound, "acknowledged"));
 }
 
-using ServedRangeKnownIssueTest = ResultTest;
-
-TEST_F(ServedRangeKnownIssueTest, ResultWithMissingNodesIsReadableDuringAnAlarm) {
+TEST_F(FullStoreResultTest, ResultWithMissingNodesIsReadableWhileTheStoreIsFull) {
   play_match();
   restart_cluster_after_power_loss();
   get_node(match.primary).kill();
   cluster->run_for(40s);
   const int node_index = find_uninvolved_node(match);
-  cluster->get_store().set_alarm(true);
-  expect_known_failure([&] { EXPECT_TRUE(get_error(GetResultRequest{"m"}, node_index).is_ok()); });
-  cluster->get_store().set_alarm(false);
+  get_store_data().set_full(true);
+  EXPECT_TRUE(get_error(GetResultRequest{"m"}, node_index).is_ok());
+  get_store_data().set_full(false);
   EXPECT_THAT(call<MatchResult>(GetResultRequest{"m"}, node_index).missing_nodes,
               testing::SizeIs(1));
 }

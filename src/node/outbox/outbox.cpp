@@ -1,6 +1,9 @@
 #include "node/outbox/outbox.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "match/match_id.h"
 
 namespace tickwire {
 namespace {
@@ -8,8 +11,12 @@ namespace {
 // A standby reads and uploads its file only if the result is incomplete after this delay.
 constexpr Duration kStandbyUploadDelay = 500ms;
 constexpr Duration kStoreRetryDelay = 500ms;
+// After an error that concerns one match, such as a malformed row.
+constexpr Duration kRejectionRetryDelay = 10s;
 // Bounds the rate of a node's repeated reports, however many files it retains.
 constexpr Duration kReportIntervalPerMatch = 100ms;
+// These retained matches are exempt from that bound.
+constexpr std::size_t kNewestMatchCount = 8;
 constexpr std::size_t kMaxTransferCount = 4;
 constexpr std::size_t kMinUploadBytes = 4096;
 // A log that is unreadable in so many attempts is left to the node's next start.
@@ -18,11 +25,11 @@ constexpr int kMaxRecoveryReadCount = 3;
 }  // namespace
 
 Outbox::Outbox(ServiceContext& context, VoterRegistry& registry)
-    : context_(context), registry_(registry) {
-  registry_.add_listener([this](const LocalMatch& match) {
-    Entry& entry = add_record(match.record);
-    schedule_report(entry, match.is_live || entry.record.is_final() ? 0s : kLiveReportInterval);
-  });
+    : context_(context),
+      registry_(registry),
+      period_origin_(context.get_now() -
+                     Duration(context.options.endpoint.id % kLiveReportInterval.count())) {
+  registry_.add_listener(std::bind_front(&Outbox::handle_voter_change, this));
   context_.messages.subscribe<OutboxFilesWritten>(
       std::bind_front(&Outbox::handle_written_files, this));
   context_.rpc.serve<ReadArchivedHistoryRequest>(
@@ -80,6 +87,12 @@ void Outbox::load_files(int attempt_number) {
         } else {
           context_.messages.send_to_worker(0, OpenLogsRecovered{});
         }
+        for (auto& [incarnation, entry] : entries_) {
+          if (!entry.list_replicas_without_file(true).empty()) {
+            mark_changed(entry);
+            schedule_report(entry, 0s);
+          }
+        }
         poll_pass(std::nullopt);
       });
 }
@@ -89,6 +102,10 @@ void Outbox::add_listing(const OutboxListing& listing) {
   for (const OutcomeFile& outcome : listing.outcomes) {
     Entry& entry = add_record(outcome.record);
     const Duration age = context_.io.get_wall_time() - outcome.confirmation_time;
+    for (const ReplicaId replica_id : outcome.replica_ids) {
+      entry.replicas.try_emplace(replica_id, true);
+    }
+    mark_newest(entry);
     entry.has_outcome_file = true;
     entry.deletion_time = context_.get_now() + retention - std::clamp(age, Duration(), retention);
     schedule_report(entry, 0s);
@@ -122,6 +139,30 @@ Outbox::Entry& Outbox::add_file(const OutboxFile& file) {
   return entry;
 }
 
+void Outbox::handle_voter_change(const LocalMatch& match) {
+  const MatchConfig& config = match.record.config;
+  const auto known = entries_.find(config.incarnation);
+  const bool is_new = known == entries_.end();
+  const bool is_changed =
+      !is_new && (known->second.is_reported || match.record.supersedes(known->second.record));
+  Entry& entry = add_record(match.record);
+  for (const VoterEndpoint& voter : config.list_voters()) {
+    const Peer* const worker = registry_.find_voter_worker(voter.id);
+    if (worker != nullptr && config.has_member(voter.id)) {
+      entry.replicas.try_emplace(voter.id, worker->id != voter.worker.id);
+    }
+  }
+  // A chosen id has its row already, and the older voters report a record that adds a voter.
+  const bool creates_row =
+      registry_.find_voter_worker(config.primary.id) != nullptr &&
+      verify_generated_match_id(match.record.match_id, context_.options.cluster_name);
+  if (entry.record.is_final() || (match.is_live && (is_changed || creates_row))) {
+    schedule_report(entry, 0s);
+  } else {
+    schedule_report(entry, get_period_delay(kLiveReportInterval));
+  }
+}
+
 void Outbox::handle_written_files(const OutboxFilesWritten& message) {
   const MatchConfig& config = message.record.config;
   const OutboxFile& last_file = message.files.back();
@@ -134,6 +175,7 @@ void Outbox::handle_written_files(const OutboxFilesWritten& message) {
   }
   const bool awaits_primary = config.primary.id != last_file.replica_id &&
                               (config.phase == MatchPhase::kEnded || config.complete_position);
+  entry.deletion_time = kNever;
   entry.needs_content = !awaits_primary;
   entry.upload_time = context_.get_now() + (awaits_primary ? kStandbyUploadDelay : 0s);
   schedule_report(entry, entry.upload_time - context_.get_now());
@@ -172,14 +214,21 @@ void Outbox::schedule_batch() {
   }
 }
 
+void Outbox::repeat_all_reports() {
+  for (auto& [incarnation, entry] : entries_) {
+    entry.is_repeated = true;
+    schedule_report(entry, 0s);
+  }
+}
+
 void Outbox::send_batch() {
   is_reporting_ = true;
   StoreReportMatches request;
   std::vector<std::pair<Entry*, std::uint64_t>> versions;
   while (!schedule_.empty() && versions.size() < kMaxReportsPerRequest) {
     Entry& entry = entries_.at(schedule_.begin()->second);
-    // A repeated report may be early, so that many share a transaction.
-    if (entry.report_time > context_.get_now() + entry.report_interval / 4) {
+    if (entry.report_time > context_.get_now() ||
+        (!versions.empty() && (entry.is_isolated || versions.front().first->is_isolated))) {
       break;
     }
     schedule_.erase(schedule_.begin());
@@ -190,6 +239,7 @@ void Outbox::send_batch() {
     } else if (entry.is_unstarted()) {
       fetch_record(entry);
     } else {
+      entry.is_reported = true;
       request.reports.push_back(make_report(entry));
       versions.emplace_back(&entry, entry.version);
     }
@@ -199,17 +249,19 @@ void Outbox::send_batch() {
     schedule_batch();
     return;
   }
-  context_.store.submit(
-      std::move(request), [this, versions](const Result<std::vector<MatchReceipt>>& receipts) {
-        handle_store_status(receipts.get_status());
-        for (std::size_t index = 0; index < versions.size(); ++index) {
-          const auto& [entry, version] = versions[index];
-          receipts.is_ok() && entry->version == version ? handle_receipt(*entry, (*receipts)[index])
-                                                        : finish_step(*entry, 0s);
-        }
-        is_reporting_ = false;
-        schedule_batch();
-      });
+  context_.store.submit(std::move(request),
+                        [this, versions](const Result<std::vector<MatchReceipt>>& receipts) {
+                          const Duration retry_delay = handle_store_status(receipts.get_status());
+                          for (std::size_t index = 0; index < versions.size(); ++index) {
+                            const auto& [entry, version] = versions[index];
+                            entry->is_isolated = retry_delay > 0s;
+                            receipts.is_ok() && entry->version == version
+                                ? handle_receipt(*entry, (*receipts)[index])
+                                : finish_step(*entry, versions.size() == 1 ? retry_delay : 0s);
+                          }
+                          is_reporting_ = false;
+                          schedule_batch();
+                        });
 }
 
 void Outbox::queue_transfer(std::function<void()> transfer) {
@@ -246,16 +298,15 @@ void Outbox::handle_receipt(Entry& entry, const MatchReceipt& receipt) {
     fetch_record(entry);
     return;
   }
-  const bool is_finished = receipt.has_final_record || receipt.is_pruned;
-  if (is_finished) {
-    registry_.release_match(entry.get_incarnation());
-  }
   entry.needs_content = !entry.files.empty() && !receipt.is_complete && !receipt.is_pruned;
   const auto next = std::ranges::find_if(receipt.next_events,
                                          [](const auto& event) { return event.has_value(); });
   const bool needs_pages = next != receipt.next_events.end();
   if (entry.needs_content && (!entry.content || needs_pages || entry.content->has_io_error)) {
-    pending_.insert(entry.get_incarnation());
+    if (pending_.insert(entry.get_incarnation()).second && entry.has_outcome_file &&
+        !entry.is_repeated) {
+      repeat_all_reports();
+    }
     if (!entry.content) {
       entry.needs_content = entry.upload_time <= context_.get_now();
       finish_step(entry, entry.needs_content ? 0s : entry.upload_time - context_.get_now());
@@ -269,11 +320,20 @@ void Outbox::handle_receipt(Entry& entry, const MatchReceipt& receipt) {
     }
     return;
   }
+  // The store has all that it will accept, but the disk may have more.
+  const bool must_keep_files =
+      receipt.is_pruned
+          ? !entry.files.empty() && !entry.has_outcome_file
+          : entry.needs_content && entry.content->has_damaged_file && !receipt.is_acknowledged;
+  if (must_keep_files) {
+    keep_files(entry, receipt.is_pruned);
+    return;
+  }
   mark_confirmed(entry);
   if (!entry.needs_content) {
     entry.content.reset();
   }
-  if (is_finished) {
+  if (receipt.has_final_record || receipt.is_pruned) {
     retain_files(entry);
   } else if (entry.needs_content) {
     fetch_record(entry);
@@ -283,12 +343,15 @@ void Outbox::handle_receipt(Entry& entry, const MatchReceipt& receipt) {
 }
 
 void Outbox::upload_pages(Entry& entry, const CopySource& source, EventSequence first_event) {
-  const auto handle_response = [this, &entry, source](const Result<MatchReceipt>& receipt) {
-    handle_store_status(receipt.get_status());
+  const auto handle_response = [this, &entry, source, start_time = context_.get_now()](
+                                   const Result<MatchReceipt>& receipt) {
+    const Duration retry_delay = handle_store_status(receipt.get_status());
     // On a slow link, a smaller request finishes before its timeout.
-    upload_bytes_ =
-        std::clamp(receipt.is_ok() ? upload_bytes_ + upload_bytes_ / 8 : upload_bytes_ / 2,
-                   kMinUploadBytes, kMaxUploadBytes / 2);
+    if (!receipt.is_ok()) {
+      upload_bytes_ = std::max(upload_bytes_ / 2, kMinUploadBytes);
+    } else if (context_.get_now() - start_time < kStoreResponseTimeout / 3) {
+      upload_bytes_ = std::min(upload_bytes_ + upload_bytes_ / 8, kMaxUploadBytes / 2);
+    }
     if (receipt.is_ok()) {
       last_upload_time_ = context_.get_now();
       entry.deletion_time = kNever;
@@ -299,7 +362,7 @@ void Outbox::upload_pages(Entry& entry, const CopySource& source, EventSequence 
       report_event(NodeEventKind::kResultUploaded, source.file.match_id, source.file.get_name());
     }
     finish_transfer();
-    finish_step(entry, 0s);
+    finish_step(entry, retry_delay);
   };
   context_.archive.submit(
       [=, byte_count = upload_bytes_](ArchiveStore& store) {
@@ -325,13 +388,13 @@ void Outbox::fetch_record(Entry& entry) {
   context_.store.submit(
       StoreGetMatch{entry.record.match_id, entry.get_incarnation()},
       [this, &entry](const Result<MatchLookup>& lookup) {
-        handle_store_status(lookup.get_status());
+        const Duration retry_delay = handle_store_status(lookup.get_status());
         const std::uint64_t version = entry.version;
         if (lookup.is_ok() && lookup->match) {
           add_record({entry.record.match_id, lookup->match->revision, lookup->match->record});
         }
         if (!lookup.is_ok() || entry.version != version) {
-          finish_step(entry, 0s);
+          finish_step(entry, retry_delay);
         } else if (entry.is_unstarted()) {
           mark_confirmed(entry);
           retain_files(entry);
@@ -347,27 +410,56 @@ void Outbox::fetch_record(Entry& entry) {
       });
 }
 
+void Outbox::keep_files(Entry& entry, bool is_pruned) {
+  unconfirmed_.erase(entry.get_incarnation());
+  pending_.insert(entry.get_incarnation());
+  if (is_pruned) {
+    registry_.release_match(entry.get_incarnation());
+    if (entry.report_interval == 0s) {
+      report_event(NodeEventKind::kArchiveError, entry.record.match_id,
+                   fmt::format("{} is older than the store's prune watermark, and was never "
+                               "confirmed; the node keeps it, and does not upload it",
+                               entry.files.front().get_name()));
+    }
+  }
+  finish_step(entry, advance_report_interval(entry));
+}
+
+// The voters' journal entries keep the final record until the outcome file does.
 void Outbox::retain_files(Entry& entry) {
   const TimePoint now = context_.get_now();
-  if (entry.files.empty() || now >= entry.deletion_time) {
+  if ((entry.files.empty() && entry.replicas.empty()) || now >= entry.deletion_time) {
+    registry_.release_match(entry.get_incarnation());
     delete_files(entry);
     return;
   }
-  const Duration retention = context_.options.outbox_retention;
-  const bool starts_retention = entry.deletion_time == kNever;
-  entry.deletion_time = std::min(entry.deletion_time, now + retention);
-  if (!std::exchange(entry.has_outcome_file, true) || starts_retention) {
-    const OutcomeFile outcome{
-        entry.record, context_.io.get_wall_time() + (entry.deletion_time - now) - retention};
-    context_.archive.submit(
-        [outcome](ArchiveStore& store) { return write_outcome_file(store, outcome); },
-        [this, &entry](const Status& status) {
-          entry.has_outcome_file = status.is_ok();
-          finish_step(entry, advance_report_interval(entry));
-        });
+  // The file of a closing replica would restart the retention, which costs another outcome file.
+  if (entry.report_interval == 0s && !entry.list_replicas_without_file(false).empty()) {
+    finish_step(entry, kLiveReportInterval + advance_report_interval(entry));
     return;
   }
-  finish_step(entry, advance_report_interval(entry));
+  const Duration retention = context_.options.outbox_retention;
+  if (entry.deletion_time == kNever) {
+    entry.deletion_time = now + retention;
+    entry.has_outcome_file = false;
+    mark_newest(entry);
+  }
+  const auto finish = [this, &entry](const Status& status) {
+    entry.has_outcome_file = status.is_ok();
+    if (status.is_ok()) {
+      registry_.release_match(entry.get_incarnation());
+    }
+    finish_step(entry, advance_report_interval(entry));
+  };
+  if (entry.has_outcome_file) {
+    finish({});
+    return;
+  }
+  OutcomeFile outcome{entry.record,
+                      context_.io.get_wall_time() + (entry.deletion_time - now) - retention};
+  std::ranges::copy(std::views::keys(entry.replicas), std::back_inserter(outcome.replica_ids));
+  context_.archive.submit(
+      [outcome](ArchiveStore& store) { return write_outcome_file(store, outcome); }, finish);
 }
 
 void Outbox::delete_files(Entry& entry) {
@@ -399,7 +491,14 @@ void Outbox::finish_step(Entry& entry, Duration delay) {
   schedule_report(entry, delay);
 }
 
-void Outbox::mark_confirmed(const Entry& entry) {
+void Outbox::mark_newest(const Entry& entry) {
+  std::erase(newest_, entry.get_incarnation());
+  newest_.push_front(entry.get_incarnation());
+  newest_.resize(std::min(newest_.size(), kNewestMatchCount));
+}
+
+void Outbox::mark_confirmed(Entry& entry) {
+  entry.is_repeated = false;
   unconfirmed_.erase(entry.get_incarnation());
   if (pending_.erase(entry.get_incarnation()) > 0) {
     last_upload_time_ = context_.get_now();
@@ -431,6 +530,17 @@ bool Outbox::Entry::is_unstarted() const {
          });
 }
 
+std::vector<ReplicaId> Outbox::Entry::list_replicas_without_file(bool is_of_earlier_run) const {
+  std::vector<ReplicaId> ids;
+  for (const auto& [id, is_earlier] : replicas) {
+    if (is_earlier == is_of_earlier_run &&
+        std::ranges::count(files, id, &OutboxFile::replica_id) == 0) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
 MatchReport Outbox::make_report(const Entry& entry) const {
   MatchReport report{entry.record.match_id, entry.record.revision, entry.record.config,
                      is_live(entry) ? MatchActivity::kLive : MatchActivity::kUnknown};
@@ -438,6 +548,11 @@ MatchReport Outbox::make_report(const Entry& entry) const {
     report.creation_time = entry.content->creation_time;
     std::ranges::transform(entry.content->sources, std::back_inserter(report.copies),
                            &CopySource::copy);
+  }
+  if (is_loaded_ && !has_unreadable_data_) {
+    for (const ReplicaId replica_id : entry.list_replicas_without_file(true)) {
+      report.copies.push_back({.replica_id = replica_id, .is_lost = true});
+    }
   }
   return report;
 }
@@ -448,20 +563,26 @@ bool Outbox::is_live(const Entry& entry) const {
 }
 
 Duration Outbox::advance_report_interval(Entry& entry) const {
-  const Duration limit = is_live(entry) ? 0s : kReportIntervalPerMatch * std::ssize(entries_);
+  const bool is_frequent =
+      is_live(entry) || std::ranges::count(newest_, entry.get_incarnation()) > 0;
+  const Duration limit = is_frequent ? 0s : kReportIntervalPerMatch * std::ssize(entries_);
   entry.report_interval = std::max(std::min(2 * entry.report_interval, limit), kLiveReportInterval);
-  return entry.report_interval;
+  return get_period_delay(entry.report_interval);
 }
 
-void Outbox::handle_store_status(const Status& status) {
-  const bool had_error = std::exchange(has_store_error_, !status.is_ok());
-  if (!status.is_ok()) {
-    retry_time_ = context_.get_now() + context_.draw_delay(kStoreRetryDelay);
-    if (!had_error) {
-      report_event(NodeEventKind::kStoreError, {},
-                   "cannot report matches: " + status.get_message());
-    }
+Duration Outbox::get_period_delay(Duration interval) const {
+  return interval - (context_.get_now() + interval - period_origin_) % kLiveReportInterval;
+}
+
+Duration Outbox::handle_store_status(const Status& status) {
+  if (!std::exchange(has_store_error_, !status.is_ok()) && !status.is_ok()) {
+    report_event(NodeEventKind::kStoreError, {}, "cannot report matches: " + status.get_message());
   }
+  if (status.get_code() == StatusCode::kUnavailable) {
+    retry_time_ = context_.get_now() + context_.draw_delay(kStoreRetryDelay);
+    return 0s;
+  }
+  return status.is_ok() ? 0s : kRejectionRetryDelay;
 }
 
 void Outbox::report_event(NodeEventKind kind, const std::string& match_id, std::string detail) {

@@ -34,6 +34,8 @@ class Outbox {
   struct Entry {
     PublishedRecord record;  // The newest that this node knows.
     std::vector<OutboxFile> files;
+    // The listed replicas that have used this data directory. True for those of earlier runs.
+    std::map<ReplicaId, bool> replicas;
     std::optional<OutboxContent> content;  // Absent while `files` must be read.
     // Increases with each change that a report in progress does not include.
     std::uint64_t version = 0;
@@ -43,11 +45,15 @@ class Outbox {
     Duration report_interval{};
     bool needs_content = false;  // The next report must describe the files.
     bool has_outcome_file = false;
-    bool is_busy = false;  // A step below is in progress, and `schedule_` omits the entry.
+    bool is_reported = false;
+    bool is_isolated = false;  // Its last batch was rejected, so it gets a request of its own.
+    bool is_repeated = false;  // By `repeat_all_reports`, and not confirmed since.
+    bool is_busy = false;      // A step below is in progress, and `schedule_` omits the entry.
 
     [[nodiscard]] Incarnation get_incarnation() const { return record.config.incarnation; }
     // The files are of an interrupted creation. A report would take the match id.
     [[nodiscard]] bool is_unstarted() const;
+    [[nodiscard]] std::vector<ReplicaId> list_replicas_without_file(bool is_of_earlier_run) const;
   };
 
   void load_files(int attempt_number);
@@ -55,11 +61,14 @@ class Outbox {
   Entry& add_record(const PublishedRecord& record);
   Entry& add_file(const OutboxFile& file);
   void mark_changed(Entry& entry);
+  void handle_voter_change(const LocalMatch& match);
   void handle_written_files(const OutboxFilesWritten& message);
 
   // Does nothing if the entry's report is due earlier.
   void schedule_report(Entry& entry, Duration delay);
   void schedule_batch();
+  // The store has lost a confirmed result, so it may have lost others.
+  void repeat_all_reports();
   // Limits the concurrent reads and uploads. Each `transfer` must end in `finish_transfer`.
   void queue_transfer(std::function<void()> transfer);
   void finish_transfer();
@@ -70,18 +79,24 @@ class Outbox {
   void handle_receipt(Entry& entry, const MatchReceipt& receipt);
   void upload_pages(Entry& entry, const CopySource& source, EventSequence first_event);
   void fetch_record(Entry& entry);
+  void keep_files(Entry& entry, bool is_pruned);
   void retain_files(Entry& entry);
   void delete_files(Entry& entry);
   void finish_step(Entry& entry, Duration delay);
 
-  void mark_confirmed(const Entry& entry);
+  void mark_confirmed(Entry& entry);
+  void mark_newest(const Entry& entry);
   // Tells the store whenever it has confirmed every entry since `start_time`.
   void poll_pass(std::optional<TimePoint> start_time);
 
   [[nodiscard]] MatchReport make_report(const Entry& entry) const;
   [[nodiscard]] bool is_live(const Entry& entry) const;
+  // Returns the delay of the entry's next periodic report.
   Duration advance_report_interval(Entry& entry) const;
-  void handle_store_status(const Status& status);
+  // Rounds `interval` down, so that the periodic reports of all entries share their requests.
+  [[nodiscard]] Duration get_period_delay(Duration interval) const;
+  // Returns the delay before the entries of the request are reported again, if it has failed.
+  Duration handle_store_status(const Status& status);
   void report_event(NodeEventKind kind, const std::string& match_id, std::string detail);
 
   ServiceContext& context_;
@@ -89,6 +104,9 @@ class Outbox {
   std::map<Incarnation, Entry> entries_;
   std::set<std::pair<TimePoint, Incarnation>> schedule_;
   std::set<Incarnation> pending_;
+  // The entries that the store has confirmed last. A rollback loses these first.
+  std::deque<Incarnation> newest_;
+  TimePoint period_origin_;  // Periodic reports are a multiple of kLiveReportInterval after it.
   std::size_t file_count_ = 0;
   TimePoint last_upload_time_ = TimePoint::min();
   std::set<Incarnation> unconfirmed_;            // In the current pass.

@@ -85,6 +85,7 @@ OutboxContent read_outbox_content(ArchiveStore& store, std::span<const OutboxFil
     if (!damage.is_ok()) {
       const Status rebuild = store.rebuild_file(file);
       content.has_io_error |= !rebuild.is_ok() && (is_io_error(damage) || is_io_error(rebuild));
+      content.has_damaged_file |= !rebuild.is_ok() && damage.get_code() != StatusCode::kNotFound;
       content.errors.push_back(damage.get_message() +
                                (rebuild.is_ok()
                                     ? "; the file was rebuilt from the journal"
@@ -162,6 +163,7 @@ Result<OutboxListing> list_outbox(const FileSystem& files) {
       }
     }
   }
+  std::ranges::stable_sort(listing.outcomes, {}, &OutcomeFile::confirmation_time);
   return listing;
 }
 

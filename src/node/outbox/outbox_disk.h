@@ -19,7 +19,8 @@ struct OutboxContent {
   std::string build;
   WallTime creation_time;
   std::vector<std::string> errors;
-  bool has_io_error = false;  // A later attempt may find more.
+  bool has_io_error = false;      // A later attempt may find more.
+  bool has_damaged_file = false;  // It exists, and has data that no source describes.
 };
 
 // Verifies `files`, and rebuilds a damaged one from the journal if that has its log. Otherwise each
@@ -36,13 +37,14 @@ ReadArchivedHistoryRequest::Response read_history_batch(const FileSystem& files,
 // A file beside a match's outbox files. It keeps the final record once the voters are released.
 struct OutcomeFile {
   PublishedRecord record;
-  WallTime confirmation_time;  // The start of the retention.
-  TICKWIRE_FIELDS(record, confirmation_time)
+  WallTime confirmation_time;            // The start of the retention.
+  std::vector<ReplicaId> replica_ids{};  // The listed replicas that used this data directory.
+  TICKWIRE_FIELDS(record, confirmation_time, replica_ids)
 };
 
 struct OutboxListing {
   std::vector<OutboxFile> files;
-  std::vector<OutcomeFile> outcomes;  // Without the unreadable ones.
+  std::vector<OutcomeFile> outcomes;  // The readable ones, oldest confirmation first.
 };
 
 Result<OutboxListing> list_outbox(const FileSystem& files);

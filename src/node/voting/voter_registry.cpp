@@ -10,8 +10,8 @@ VoterRegistry::VoterRegistry(ServiceContext& context) : context_(context) {
   context_.rpc.serve<FindMatchRequest>(
       [this](const auto& request, const auto& respond) { respond(find_match(request)); });
   context_.rpc.serve<FindVoterRequest>([this](const auto& request, const auto& respond) {
-    const auto entry = voter_workers_.find(request.voter_id);
-    respond(entry == voter_workers_.end() ? std::nullopt : std::optional(entry->second));
+    const Peer* const worker = find_voter_worker(request.voter_id);
+    respond(worker == nullptr ? std::nullopt : std::optional(*worker));
   });
 }
 
@@ -41,6 +41,11 @@ FindMatchResponse VoterRegistry::find_match(const FindMatchRequest& request) con
     return std::nullopt;
   }
   return matches_.at(entry->second).record;
+}
+
+const Peer* VoterRegistry::find_voter_worker(VoterId id) const {
+  const auto entry = voter_workers_.find(id);
+  return entry == voter_workers_.end() ? nullptr : &entry->second;
 }
 
 void VoterRegistry::handle_update(const VoterUpdate& update) {

@@ -37,6 +37,8 @@ class VoterRegistry {
   // Adds the match, or updates its record. The node's voters adopt `record`.
   void add_record(const PublishedRecord& record);
   [[nodiscard]] FindMatchResponse find_match(const FindMatchRequest& request) const;
+  // Returns nullptr unless this node has the voter or its journal entry.
+  [[nodiscard]] const Peer* find_voter_worker(VoterId id) const;
 
  private:
   void handle_update(const VoterUpdate& update);

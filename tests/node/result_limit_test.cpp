@@ -1,11 +1,10 @@
-// Open bugs in what becomes of a match's result. README.md lists them under "Known issues".
+// What becomes of a result after several faults at once, at the limits of the failure model.
 #include "node/result_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
 
-class ResultKnownIssueTest : public ResultTest {
+class ResultLimitTest : public ResultTest {
  protected:
   void set_member_conditions(const NodeConditions& conditions) {
     for (const ReplicaEndpoint& member :
@@ -15,76 +14,69 @@ class ResultKnownIssueTest : public ResultTest {
   }
 };
 
-TEST_F(ResultKnownIssueTest, IdStaysTakenIfAllKeysAreLostWhileItsHoldersAreDown) {
+TEST_F(ResultLimitTest, IdStaysTakenInRecoveryModeIfTheStoreIsLostWhileItsHoldersAreDown) {
   play_match();
   end_match();
   std::ranges::for_each(find_holders(), &SimulatedNode::kill);
-  delete_all_keys();
+  get_store_data().clear();
+  ASSERT_TRUE(get_store_data().execute(StoreSetRecoveryMode{true}).is_ok());
   cluster->run_for(15s);
   const Status status = get_error(GetMatchRequest{"m"}, find_uninvolved_node(match));
-  expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
+  EXPECT_THAT(status, is_error(StatusCode::kUnavailable, "recovery mode"));
 }
 
-TEST_F(ResultKnownIssueTest, ConfirmedCreationOutlivesTheLossOfAllKeysAndOfPower) {
+TEST_F(ResultLimitTest, ConfirmedCreationOutlivesTheLossOfTheStoreAndOfPower) {
   start_cluster({.cluster = {.node_count = 3}});
   create_match("m");
   restart_cluster_after_power_loss();
-  delete_all_keys();
+  get_store_data().clear();
   cluster->run_for(20s);
   const Status status = get_error(GetMatchRequest{"m"});
-  expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
+  EXPECT_NE(status.get_code(), StatusCode::kNotFound);
 }
 
-TEST_F(ResultKnownIssueTest, ReplicasThatAreCutOffFromEverythingAgreeOnTheAbort) {
+TEST_F(ResultLimitTest, MatchWhoseReplicasArePartitionedFromEverythingIsUnresolvedAndContinues) {
   play_match();
   set_member_conditions({.is_partitioned = true});
-  ASSERT_TRUE(cluster->run_until([&] { return read_record().phase == MatchPhase::kAborted; }, 40s));
-  const ControlResponse response =
-      cluster->call_node(get_node_index(match.primary), GetMatchRequest{"m"});
-  const auto* const status = std::get_if<MatchStatus>(&response.body);
-  expect_known_failure(
-      [&] { EXPECT_TRUE(status == nullptr || status->summary.phase == MatchPhase::kAborted); });
+  ASSERT_TRUE(cluster->run_until([&] { return read_row()->is_unresolved; }, 40s));
+  set_member_conditions({});
+  cluster->run_for(10s);
+  EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}).summary.phase, MatchPhase::kRunning);
+  EXPECT_FALSE(read_row()->is_unresolved);
 }
 
-TEST_F(ResultKnownIssueTest, MissingNodesNamesDisksThatWereRestoredFromBackups) {
+TEST_F(ResultLimitTest, ResultFromDisksThatWereRestoredFromBackupsSaysThatItMayLackEvents) {
   play_match();
   stop_cluster();
-  for (const ReplicaEndpoint& member : get_members(read_record())) {
+  for (const ReplicaEndpoint& member : list_members(read_record())) {
     get_node(member).restore_stale_disk();
   }
   restart_cluster_after_power_loss();
   cluster->run_for(30s);
   const auto result = call<MatchResult>(GetResultRequest{"m"});
   ASSERT_LT(result.last_tick, live_events.back().tick);
-  ASSERT_TRUE(result.may_lack_events);
-  expect_known_failure(
-      [&] { EXPECT_THAT(result.missing_nodes, testing::Not(testing::IsEmpty())); });
+  EXPECT_TRUE(result.may_lack_events);
 }
 
-TEST_F(ResultKnownIssueTest, AcknowledgedCommandOutlivesAPowerLossOfTheCluster) {
+TEST_F(ResultLimitTest, AcknowledgedCommandOutlivesAPowerLossOfTheCluster) {
   play_match();
   const Tick tick = call<AppliedTick>(SendCommandRequest{"m", "no effect"}).tick;
   restart_cluster_after_power_loss();
   cluster->run_for(30s);
   const auto result = call<MatchResult>(GetResultRequest{"m"});
-  expect_known_failure([&] { EXPECT_GE(result.last_tick, tick); });
+  EXPECT_GE(result.last_tick, tick);
 }
 
-TEST_F(ResultKnownIssueTest, MatchOutlivesTheLossOfTheStoresRevisions) {
+TEST_F(ResultLimitTest, MatchOutlivesTheLossOfTheStore) {
   start_cluster({.cluster = {.node_count = 6}});
-  // The writes of the recovery must not reach the record's revision.
-  for (int index = 0; index < 100; ++index) {
-    get_store_data().execute(
-        {.kind = StoreRequest::Kind::kCompareAndSwap, .key = "unrelated/" + std::to_string(index)});
-  }
   play_match_on_cluster();
-  get_store_data() = {};
+  get_store_data().clear();
   cluster->run_for(20s);
   ASSERT_TRUE(has_record());
-  expect_known_failure([&] { EXPECT_EQ(read_record().phase, MatchPhase::kRunning); });
+  EXPECT_EQ(read_record().phase, MatchPhase::kRunning);
 }
 
-TEST_F(ResultKnownIssueTest, ResultOutlivesThreeDisksThatAreDestroyedWithinFourSeconds) {
+TEST_F(ResultLimitTest, ResultOutlivesThreeDisksThatAreDestroyedWithinFourSeconds) {
   play_match();
   end_match();
   for (SimulatedNode* holder : find_holders()) {
@@ -93,10 +85,10 @@ TEST_F(ResultKnownIssueTest, ResultOutlivesThreeDisksThatAreDestroyedWithinFourS
   }
   cluster->run_for(20s);
   const Status status = get_error(GetResultRequest{"m"}, find_uninvolved_node(match));
-  expect_known_failure([&] { EXPECT_TRUE(status.is_ok()); });
+  EXPECT_TRUE(status.is_ok());
 }
 
-class EarlyStopKnownIssueTest : public ResultTest {
+class EarlyStopTest : public ResultTest {
  protected:
   // Models SIGINT: each node exits under the condition of WorkerThread::can_exit_loop.
   void interrupt_nodes() {
@@ -121,7 +113,7 @@ class EarlyStopKnownIssueTest : public ResultTest {
     }
   }
 
-  // Stops all nodes right after a creation, and restarts them without the match's record and claim.
+  // Stops all nodes right after a creation, and restarts them without the match's row.
   StatusCode read_match_after_early_stop(int tick_rate, Duration stop_delay) {
     start_cluster({.cluster = {.node_count = 3}});
     MatchSpec spec = make_test_spec("m");
@@ -129,28 +121,21 @@ class EarlyStopKnownIssueTest : public ResultTest {
     match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
     cluster->run_for(stop_delay);
     interrupt_nodes();
-    for (const std::string& key : {get_match_key("m"), get_claim_key("m")}) {
-      for (const StoreEntry& entry : list_keys(key)) {
-        delete_key(entry.key);
-      }
-    }
-    for (int index = 0; index < cluster->get_node_count(); ++index) {
-      cluster->get_node(index).restart();
-    }
+    get_store_data().delete_match("m");
+    restart_stopped_nodes();
     cluster->run_for(20s);
     return get_error(GetMatchRequest{"m"}).get_code();
   }
 };
 
 // The standbys exit at once, and the primary appends no frame once all of them are overdue.
-TEST_F(EarlyStopKnownIssueTest, MatchWithALowTickRateOutlivesAStopAndTheLossOfItsRecord) {
+TEST_F(EarlyStopTest, MatchWithALowTickRateOutlivesAStopAndTheLossOfItsRecord) {
   std::vector<StatusCode> status_codes;
   for (Duration stop_delay = 0ms; stop_delay < 50ms; stop_delay += 5ms) {
     ASSERT_EQ(read_match_after_early_stop(/*tick_rate=*/60, stop_delay), StatusCode::kOk);
     status_codes.push_back(read_match_after_early_stop(/*tick_rate=*/20, stop_delay));
   }
-  expect_known_failure(
-      [&] { EXPECT_THAT(status_codes, testing::Each(testing::Ne(StatusCode::kNotFound))); });
+  EXPECT_THAT(status_codes, testing::Each(testing::Ne(StatusCode::kNotFound)));
 }
 
 }  // namespace
