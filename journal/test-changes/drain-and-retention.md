@@ -103,7 +103,7 @@ The four `WrongClockTest` are ported. `StandaloneTest.ClockThatStepsAheadDoesNot
 | `...CopyOfAnotherIncarnationIsDisplacedUntilItsNameIsFree` | Ported | `CopiesOfTwoIncarnationsShareADirectoryAndAreNotMerged` |
 | `...CopyThatClosesTheGapAlsoMergesTheOrphanedFile` | Ported | `ThirdCopyClosesTheGap` |
 | `...OrphanedFileIsNeverOverwritten`, `...UnmergedCopyIsOrphanedAndReportedOnce` | Deleted | No file is renamed. |
-| `RebuildKnownIssueTest.OneCallDoesNotReadTheWholeJournal` | Ported | |
+| `RebuildKnownIssueTest.OneCallDoesNotReadTheWholeJournal` | Now passing | `FileRebuildTest`, in `tests/node`, with the same limit. `ResultDurabilityTest.RetainedFileIsRepairedWithinAnHour` is new. |
 | `RetentionTest.ArchiveFileIsDurableAndOnlyANewerIntactCopyReplacesIt` | Ported | `RecoveredFileIsDurable`. Each replica has its own file name, so no copy replaces another. |
 | `RetentionTest.CopyThatCannotBeReadIsNotReplacedByAnOlderOne` | Deleted | Likewise. |
 | `RetentionTest.EachCopyKeepsTheStoreUnderWhichItWasWritten`, `JournalToolsTest.ListReportsACorruptOriginsFile` | Deleted | Nodes neither write nor read `origins.two`. |

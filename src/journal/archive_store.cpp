@@ -55,8 +55,7 @@ ArchiveRecovery ArchiveStore::recover_open_logs() {
   return recovery;
 }
 
-Status ArchiveStore::rebuild_file(const OutboxFile& file) {
-  const JournalIndex index = scan_journal(files_, {.match_id = file.match_id});
+Status ArchiveStore::rebuild_file(const OutboxFile& file, const JournalIndex& index) {
   const Result<ArchiveSummary> header = ArchiveReader::read_summary(files_, file.get_name());
   const auto log = std::ranges::find(index.logs.rbegin(), index.logs.rend(), file, get_outbox_file);
   // A log ends early at an unreadable segment, and only the header would show that.

@@ -36,9 +36,10 @@ class ArchiveStore {
 
   // Writes the outbox file of each log that earlier runs did not close, unless it exists.
   ArchiveRecovery recover_open_logs();
-  // Replaces a damaged `file` with the content of its replica's log. Reads the whole journal.
-  // Returns kDataLoss if the log is gone, or has less than the file's header states.
-  Status rebuild_file(const OutboxFile& file);
+  // Replaces a damaged `file` with the content of its replica's log. `index` must have the
+  // logs of its match. Returns kDataLoss if the log is gone, or has less than the file's header
+  // states.
+  Status rebuild_file(const OutboxFile& file, const JournalIndex& index);
   // Returns all events in the log of a replica of this run. Reads this run's whole journal.
   [[nodiscard]] Result<EventLog> read_journaled_events(const std::string& match_id,
                                                        ReplicaId replica_id) const;

@@ -5,33 +5,49 @@
 #include <set>
 
 #include "common/error.h"
+#include "journal/journal_scan.h"
 
 namespace tickwire {
 namespace {
 
 constexpr int kMaxReadCount = 5;
 
+}  // namespace
+
 // After a failed write or sync, the writer repeats records in a new segment. A repeated record
 // replaces the location of the first, which was never synced.
-class JournalScanner {
+class JournalScan::Scanner {
  public:
-  JournalScanner(const FileSystem& files, const ScanOptions& options)
-      : files_(files), options_(options) {}
-
-  void scan_segments(std::span<const SegmentFile> segments) {
+  Scanner(const FileSystem& files, ScanOptions options)
+      : files_(files), options_(std::move(options)) {
+    const auto segments = list_segments(files_);
+    if (!segments.is_ok()) {
+      index_ = {.corruptions = {segments.get_status().get_message()}, .has_read_error = true};
+      return;
+    }
     // Headers first: each says how much of its predecessor was synced.
-    std::vector<Result<SegmentHeader>> headers;
-    std::map<SegmentIndex, std::uint64_t> synced_sizes;
-    for (const SegmentFile& segment : segments) {
-      if (const auto& header = headers.emplace_back(read_segment_header(files_, segment.index));
+    for (const SegmentFile& segment : *segments) {
+      if (segment.index < options_.segments.first || segment.index > options_.segments.last) {
+        continue;
+      }
+      segments_.push_back(segment);
+      if (const auto& header = headers_.emplace_back(read_segment_header(files_, segment.index));
           header.is_ok()) {
-        std::uint64_t& synced_size = synced_sizes[header->previous_index];
+        std::uint64_t& synced_size = synced_sizes_[header->previous_index];
         synced_size = std::max(synced_size, header->previous_synced_size);
       }
     }
-    for (std::size_t index = 0; index < segments.size(); ++index) {
-      scan_segment(segments[index], headers[index], synced_sizes[segments[index].index]);
+  }
+
+  bool scan_next_segment(Bytes& buffer) {
+    if (scanned_count_ == segments_.size()) {
+      return false;
     }
+    const SegmentFile& segment = segments_[scanned_count_];
+    bytes_.swap(buffer);
+    scan_segment(segment, headers_[scanned_count_++], synced_sizes_[segment.index]);
+    bytes_.swap(buffer);
+    return true;
   }
 
   JournalIndex take_index() {
@@ -230,7 +246,11 @@ class JournalScanner {
   }
 
   const FileSystem& files_;
-  const ScanOptions& options_;
+  ScanOptions options_;
+  std::vector<SegmentFile> segments_;
+  std::vector<Result<SegmentHeader>> headers_;  // Of `segments_`.
+  std::map<SegmentIndex, std::uint64_t> synced_sizes_;
+  std::size_t scanned_count_ = 0;
   JournalIndex index_;
   std::map<ReplicaId, std::size_t> log_indices_;
   std::set<std::size_t> truncated_log_indices_;  // Of logs that end at a missing frame.
@@ -241,7 +261,14 @@ class JournalScanner {
   Bytes bytes_;  // Of that segment.
 };
 
-}  // namespace
+JournalScan::JournalScan(const FileSystem& files, ScanOptions options)
+    : scanner_(std::make_unique<Scanner>(files, std::move(options))) {}
+
+JournalScan::~JournalScan() = default;
+
+bool JournalScan::scan_next_segment(Bytes& buffer) { return scanner_->scan_next_segment(buffer); }
+
+JournalIndex JournalScan::take_index() { return scanner_->take_index(); }
 
 // A match is recorded as ended only once its last frame is saved.
 Tick ReplicaLog::get_confirmed_tick() const {
@@ -292,16 +319,11 @@ Status ReplicaLog::read_frame(Tick tick, Frame& frame, Bytes& buffer) const {
 }
 
 JournalIndex scan_journal(const FileSystem& files, const ScanOptions& options) {
-  auto segments = list_segments(files);
-  if (!segments.is_ok()) {
-    return {.corruptions = {segments.get_status().get_message()}, .has_read_error = true};
+  JournalScan scan(files, options);
+  Bytes buffer;
+  while (scan.scan_next_segment(buffer)) {
   }
-  std::erase_if(*segments, [&](const SegmentFile& segment) {
-    return segment.index < options.segments.first || segment.index > options.segments.last;
-  });
-  JournalScanner scanner(files, options);
-  scanner.scan_segments(*segments);
-  return scanner.take_index();
+  return scan.take_index();
 }
 
 }  // namespace tickwire

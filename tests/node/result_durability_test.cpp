@@ -89,7 +89,8 @@ TEST_F(ResultDurabilityTest, AbortedResultHasTheHighestSavedTickOfItsCopies) {
   for (const auto& [index, saved_tick, expected_tick] :
        {std::tuple(0, 2U, 2U), {1, 1U, 2U}, {2, 3U, 3U}}) {
     SimulatedNode& holder = *holders.at(index);
-    MatchExport copy = *export_archive(*ArchiveReader::open(holder.get_disk(), get_file_name(holder)));
+    MatchExport copy =
+        *export_archive(*ArchiveReader::open(holder.get_disk(), get_file_name(holder)));
     copy.summary.saved_tick = saved_tick;
     ASSERT_TRUE(write_outbox_file(holder.get_disk(), copy.summary, copy.events).is_ok());
     holder.restart();
@@ -141,6 +142,16 @@ TEST_F(ResultDurabilityTest, CorruptFileIsReportedAndNeverServed) {
   cluster->run_for(15s);
   EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 2);
   expect_complete_archive();
+}
+
+TEST_F(ResultDurabilityTest, RetainedFileIsRepairedWithinAnHour) {
+  play_match({.cluster = {.node_count = 3}});
+  end_match();
+  SimulatedNode& holder = get_node(match.primary);
+  holder.get_disk().corrupt_byte(get_file_name(holder), 50000);
+  cluster->run_for(61min);
+  EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 1);
+  EXPECT_TRUE(verify_archive(holder.get_disk(), get_file_name(holder)).is_ok());
 }
 
 TEST_F(ResultDurabilityTest, MissingRowIsRestoredFromTheFiles) {

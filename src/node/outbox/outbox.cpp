@@ -17,6 +17,8 @@ constexpr Duration kRejectionRetryDelay = 10s;
 constexpr Duration kReportIntervalPerMatch = 100ms;
 // These retained matches are exempt from that bound.
 constexpr std::size_t kNewestMatchCount = 8;
+// A retained file is needed only after a restore of the store, when its log may be gone.
+constexpr Duration kVerificationInterval = 1h;
 constexpr std::size_t kMaxTransferCount = 4;
 constexpr std::size_t kMinUploadBytes = 4096;
 // A log that is unreadable in so many attempts is left to the node's next start.
@@ -235,7 +237,8 @@ void Outbox::send_batch() {
     entry.is_busy = true;
     entry.report_time = kNever;
     if (!entry.content && (entry.needs_content || entry.record.revision == 0)) {
-      queue_transfer([this, &entry] { read_content(entry); });
+      queue_transfer(
+          [this, &entry] { read_content(entry, std::make_shared<std::optional<JournalScan>>()); });
     } else if (entry.is_unstarted()) {
       fetch_record(entry);
     } else {
@@ -278,12 +281,18 @@ void Outbox::finish_transfer() {
   }
 }
 
-void Outbox::read_content(Entry& entry) {
+void Outbox::read_content(Entry& entry, const std::shared_ptr<std::optional<JournalScan>>& scan) {
   context_.archive.submit(
-      [files = entry.files](ArchiveStore& store) { return read_outbox_content(store, files); },
-      [this, &entry, version = entry.version](OutboxContent content) {
+      [files = entry.files, scan](ArchiveStore& store) {
+        return read_outbox_content(store, files, *scan);
+      },
+      [this, &entry, scan, version = entry.version](std::optional<OutboxContent> content) {
         finish_transfer();
-        for (const std::string& error : std::exchange(content.errors, {})) {
+        if (!content) {
+          queue_transfer([this, &entry, scan] { read_content(entry, scan); });
+          return;
+        }
+        for (const std::string& error : std::exchange(content->errors, {})) {
           report_event(NodeEventKind::kArchiveError, entry.record.match_id, error);
         }
         if (entry.version == version) {
@@ -443,6 +452,12 @@ void Outbox::retain_files(Entry& entry) {
     entry.deletion_time = now + retention;
     entry.has_outcome_file = false;
     mark_newest(entry);
+  }
+  entry.verification_time = std::min(entry.verification_time, now + kVerificationInterval);
+  if (now >= entry.verification_time) {
+    entry.verification_time = kNever;
+    entry.content.reset();
+    entry.needs_content = !entry.files.empty();
   }
   const auto finish = [this, &entry](const Status& status) {
     entry.has_outcome_file = status.is_ok();

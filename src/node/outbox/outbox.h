@@ -42,6 +42,7 @@ class Outbox {
     TimePoint report_time = kNever;
     TimePoint upload_time = TimePoint::min();  // The earliest.
     TimePoint deletion_time = kNever;          // The earliest.
+    TimePoint verification_time = kNever;      // The earliest.
     Duration report_interval{};
     bool needs_content = false;  // The next report must describe the files.
     bool has_outcome_file = false;
@@ -75,7 +76,7 @@ class Outbox {
 
   // The steps for an entry, in order. Each path ends in `finish_step`, or erases the entry.
   void send_batch();
-  void read_content(Entry& entry);
+  void read_content(Entry& entry, const std::shared_ptr<std::optional<JournalScan>>& scan);
   void handle_receipt(Entry& entry, const MatchReceipt& receipt);
   void upload_pages(Entry& entry, const CopySource& source, EventSequence first_event);
   void fetch_record(Entry& entry);

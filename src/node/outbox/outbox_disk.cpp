@@ -78,12 +78,22 @@ Status remove_if_present(FileSystem& files, const std::string& name) {
 
 }  // namespace
 
-OutboxContent read_outbox_content(ArchiveStore& store, std::span<const OutboxFile> files) {
+std::optional<OutboxContent> read_outbox_content(ArchiveStore& store,
+                                                 std::span<const OutboxFile> files,
+                                                 std::optional<JournalScan>& scan) {
+  if (Bytes buffer; scan && scan->scan_next_segment(buffer)) {
+    return std::nullopt;
+  }
+  const JournalIndex index = scan ? scan->take_index() : JournalIndex();
   OutboxContent content;
   for (const OutboxFile& file : files) {
     const Status damage = verify_archive(store.get_files(), file.get_name()).get_status();
+    if (!damage.is_ok() && !scan) {
+      scan.emplace(store.get_files(), ScanOptions{.match_id = file.match_id});
+      return std::nullopt;
+    }
     if (!damage.is_ok()) {
-      const Status rebuild = store.rebuild_file(file);
+      const Status rebuild = store.rebuild_file(file, index);
       content.has_io_error |= !rebuild.is_ok() && (is_io_error(damage) || is_io_error(rebuild));
       content.has_damaged_file |= !rebuild.is_ok() && damage.get_code() != StatusCode::kNotFound;
       content.errors.push_back(damage.get_message() +

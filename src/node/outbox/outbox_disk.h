@@ -2,6 +2,7 @@
 #pragma once
 
 #include "journal/archive_store.h"
+#include "journal/journal_scan.h"
 #include "node/outbox/outbox_messages.h"
 #include "node/voting/published_record.h"
 #include "store/store.h"
@@ -24,8 +25,11 @@ struct OutboxContent {
 };
 
 // Verifies `files`, and rebuilds a damaged one from the journal if that has its log. Otherwise each
-// run of intact pages is a source, or the file is a lost one.
-OutboxContent read_outbox_content(ArchiveStore& store, std::span<const OutboxFile> files);
+// run of intact pages is a source, or the file is a lost one. A call reads at most one segment: if
+// it returns no value, repeat it with the same `scan`, which is empty at first.
+std::optional<OutboxContent> read_outbox_content(ArchiveStore& store,
+                                                 std::span<const OutboxFile> files,
+                                                 std::optional<JournalScan>& scan);
 // Returns the events of `source` from `first_event` on, in about `byte_count` bytes.
 Result<std::vector<UploadPage>> read_upload_pages(const FileSystem& files, const CopySource& source,
                                                   EventSequence first_event,
