@@ -19,3 +19,5 @@ restart scanned it twice.
 6.7 s on a loaded machine. That one scan still blocks the archive thread: 1 of 5 reads of the intact result got 503. Each corrupt
 file takes its own scan. A fix needs a scan in parts or on another thread, which was not attempted
 (`RebuildKnownIssueTest.OneCallDoesNotReadTheWholeJournal`).
+
+**Later.** [The scan now runs in parts](drain-and-damaged-files.md).

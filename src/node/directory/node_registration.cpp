@@ -42,10 +42,7 @@ Duration NodeRegistration::get_cycle_interval() const {
   return std::max(kMinCycleInterval, from_seconds(node_count / kMaxCyclesPerSecond));
 }
 
-void NodeRegistration::request_cycle(std::function<void()> callback) {
-  if (callback) {
-    next_callbacks_.push_back(std::move(callback));
-  }
+void NodeRegistration::request_cycle() {
   if (is_cycle_running_) {
     is_cycle_requested_ = true;
   } else {
@@ -69,7 +66,6 @@ void NodeRegistration::start_cycle() {
   is_cycle_running_ = true;
   next_cycle_time_ = kNever;
   cycle_start_time_ = context_.get_now();
-  running_callbacks_ = std::exchange(next_callbacks_, {});
   const bool is_full_list = cycle_start_time_ >= next_full_list_time_;
   context_.store.submit(StoreListNodes{is_full_list ? WallTime() : cursor_},
                         [this, is_full_list](const Result<StoredNodes>& rows) {
@@ -155,8 +151,6 @@ void NodeRegistration::write_record() {
         StoreHeartbeat{own_record_.get_name(), run_id, encode_node_record(own_record_),
                        kCyclesPerTimeToLive * get_cycle_interval()},
         finish);
-  } else if (stored_sequence_ != own_record_.sequence) {
-    context_.store.submit(StoreDeregisterNode{own_record_.get_name(), run_id}, finish);
   } else {
     finish_cycle({});
   }
@@ -180,9 +174,6 @@ void NodeRegistration::finish_cycle(const Status& status) {
     request_cycle();
   }
   handle_progress_();
-  for (const auto& callback : std::exchange(running_callbacks_, {})) {
-    callback();
-  }
 }
 
 }  // namespace tickwire

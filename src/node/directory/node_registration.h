@@ -18,8 +18,8 @@ class NodeRegistration {
   NodeRegistration(ServiceContext& context, const NodeRecord& own_record, NodeTable& table,
                    std::function<void()> handle_progress);
 
-  // Starts a cycle soon. Calls `callback`, if it is set, once that has ended in any way.
-  void request_cycle(std::function<void()> callback = {});
+  // Starts a cycle soon.
+  void request_cycle();
 
   // True once the list has been read after the first heartbeat. So of two nodes that start
   // together, at least one has then found the other.
@@ -41,8 +41,6 @@ class NodeRegistration {
   const NodeRecord& own_record_;
   NodeTable& table_;
   std::function<void()> handle_progress_;
-  std::vector<std::function<void()>> next_callbacks_;
-  std::vector<std::function<void()>> running_callbacks_;
   std::optional<NodeRecord> name_owner_;  // Another process that has this name, and answers.
   WallTime cursor_{};
   std::uint64_t stored_sequence_ = 0;
