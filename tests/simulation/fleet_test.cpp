@@ -22,7 +22,11 @@ TEST(FleetModelTest, EveryClientResumesAfterTheLossOfAZoneAndEveryMatchEnds) {
                                           application.game.parameters, {});
   scenario.cluster.node_count /= kScaleFactor;
   scenario.match.count /= kScaleFactor;
-  scenario.simulation.store_request_rate /= kScaleFactor;
+  // A node makes two requests per second, but those of the whole fleet are limited to 2,000. Only
+  // the rest of the store's capacity is proportional to the size.
+  scenario.simulation.store_request_rate =
+      (scenario.simulation.store_request_rate - 2000) / kScaleFactor +
+      2 * scenario.cluster.node_count;
   scenario.bounds.clear();
 
   const SimulationResult result = simulate_scenario(scenario, application);
