@@ -10,7 +10,7 @@ Replacements are in `tests/store` and `tests/migration`, unless a row says other
 | `EtcdTest.LargeValueIsReadBack` | Ported | `StoreConformanceTest.LargestUploadIsReadBack` |
 | The 3 other `EtcdTest`, 4 `EtcdAlarmTest`, 3 `StatusRefresherTest` | Deleted | Guards, revisions and alarms are gone. |
 | `EtcdGatewayTest`, `EtcdGrpcTest` (an unexpected reply is never a missing key) | Ported | `PostgresTest.DamagedRowsGiveDataLoss`, `DeposedPrimaryDeniesNoMatchAndIsLeft` |
-| `EtcdClientTest`: the 6 tests of foreign members and majorities | Deleted | Each transaction checks the cluster's name: `PostgresTest.WrongDatabaseIsRefused`. Two stores with one name are no longer told apart. |
+| `EtcdClientTest`: the 6 tests of foreign members and majorities | Deleted | Each transaction checks the cluster's name and the store's id: `PostgresTest.WrongDatabaseIsRefused`, `WrongStoreTest`. |
 | `EtcdClientTest.AttemptGoesOnlyToItsMemberAndEndsWithItsTimeout`, `ClientStartsWhileAMemberIsDown` | Ported | `PostgresTest.VisibleButUnreplicatedCommitConfirmsNothing` has the timeout, and a first connection past a dead server. |
 | `EtcdClientTest.RefusedConnectionFailsBeforeTheTimeout`, `InjectedFaultsDropTheRequestOrOnlyItsReply` | Ported | `StoreClientTest` |
 | `EtcdClientTest.DestructorAnswersPendingRequests` | Changed | The dispatcher has its own timeout, so the destructor answers none: `PostgresTest.DestructorAbandonsARequestInProgress`. |

@@ -4,12 +4,14 @@
 #include "cli/node_options.h"
 #include "cli/response_text.h"
 #include "common/error.h"
+#include "store/store_id_file.h"
 
 namespace tickwire {
 namespace {
 
 struct StoreArguments {
   NodeOptions options;
+  std::string store_id;
   int min_age_days = 0;
   bool finishes_recovery = false;
   bool prints_json = false;
@@ -21,7 +23,8 @@ Status print_state(const StoreOptions& options, const StoreRequest& request, boo
   TICKWIRE_RETURN_IF_ERROR(state);
   const std::int64_t watermark_s = state->prune_watermark.time_since_epoch() / 1s;
   if (prints_json) {
-    fmt::print("{}\n", format_json({{"is_recovering", state->is_recovering},
+    fmt::print("{}\n", format_json({{"store_id", format_store_id(state->store_id)},
+                                    {"is_recovering", state->is_recovering},
                                     {"prune_watermark_unix_time_s", watermark_s},
                                     {"reconciled_nodes", state->reconciled_nodes},
                                     {"unreconciled_nodes", state->unreconciled_nodes}},
@@ -33,6 +36,7 @@ Status print_state(const StoreOptions& options, const StoreRequest& request, boo
   };
   fmt::print("{}",
              format_table({{"store", describe_store_url(options.url)},
+                           {"id", format_store_id(state->store_id)},
                            {"recovery mode", state->is_recovering ? "on" : "off"},
                            {"pruned before",
                             watermark_s == 0 ? "never" : fmt::format("Unix time {}", watermark_s)},
@@ -41,7 +45,13 @@ Status print_state(const StoreOptions& options, const StoreRequest& request, boo
   return {};
 }
 
-Status run_init(const StoreOptions& options, const StoreArguments& /*arguments*/) {
+Status run_init(StoreOptions options, const StoreArguments& arguments) {
+  options.store_id = parse_store_id(arguments.store_id);
+  if (options.store_id == 0 && !arguments.store_id.empty()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      R"(--store-id ("{}") must be 16 lowercase hex digits, and not 0)",
+                      arguments.store_id);
+  }
   TICKWIRE_RETURN_IF_ERROR(initialize_store(options));
   fmt::print("{} is the store of cluster \"{}\"\n", describe_store_url(options.url),
              options.cluster_name);
@@ -85,7 +95,8 @@ void add_store_commands(CommandLine& command_line) {
     return command;
   };
   add_command("init", "Create the tables; repeating it changes nothing", run_init)
-      .footer("Example: tickwire store init --config /etc/tickwire/node.toml");
+      .footer("Example: tickwire store init --config /etc/tickwire/node.toml")
+      ->add_option("--store-id", arguments->store_id, "The id of a lost store to replace");
   add_command("status", "Show recovery mode, and the nodes that have reconciled", run_status)
       .add_flag("--json", arguments->prints_json, "Print the state as JSON");
   add_command("recover", "Start recovery mode, after a restore and before nodes connect",

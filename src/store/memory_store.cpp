@@ -29,21 +29,22 @@ class FullDatabase final : public SqlConnection {
 
 }  // namespace
 
-MemoryStore::MemoryStore(std::function<WallTime()> get_time)
+MemoryStore::MemoryStore(std::function<WallTime()> get_time, StoreId store_id)
     : connection_(*SqliteConnection::open(":memory:", std::move(get_time))) {
-  const Status status = create_store_schema(*connection_, kClusterName);
+  const Status status = create_store_schema(*connection_, {kClusterName}, store_id);
   check(status.is_ok(), status.get_message());
   empty_backup_ = create_backup();
 }
 
 MemoryStore::~MemoryStore() = default;
 
-Result<StoreResponse> MemoryStore::execute(const StoreRequest& request) {
-  if (is_full_) {
-    FullDatabase full_database(*connection_);
-    return execute_sql_request(full_database, kClusterName, request);
-  }
-  return execute_sql_request(*connection_, kClusterName, request);
+Result<StoreResponse> MemoryStore::execute(const StoreRequest& request, StoreId& store_id) {
+  FullDatabase full_database(*connection_);
+  StoreIdentity identity{kClusterName, store_id};
+  Result<StoreResponse> response = execute_sql_request(
+      is_full_ ? static_cast<SqlConnection&>(full_database) : *connection_, identity, request);
+  store_id = identity.store_id;
+  return response;
 }
 
 Bytes MemoryStore::create_backup() const { return connection_->serialize_database(); }
@@ -54,9 +55,7 @@ void MemoryStore::clear() { restore_backup(empty_backup_); }
 
 void MemoryStore::delete_match(const std::string& match_id) {
   SqlTransaction transaction(*connection_);
-  for (const std::string table : {"matches", "unfinished_matches", "uploads", "event_pages"}) {
-    transaction.execute("DELETE FROM tickwire_" + table + " WHERE match_id = $1", match_id);
-  }
+  transaction.execute("DELETE FROM tickwire_matches WHERE match_id = $1", match_id);
   const Status status = transaction.commit();
   check(status.is_ok(), status.get_message());
 }

@@ -14,10 +14,15 @@ class SqliteConnection;
 class MemoryStore {
  public:
   // The store is initialized and empty.
-  explicit MemoryStore(std::function<WallTime()> get_time);
+  explicit MemoryStore(std::function<WallTime()> get_time, std::uint64_t store_id = 1);
   ~MemoryStore();
 
-  Result<StoreResponse> execute(const StoreRequest& request);
+  // `store_id` is as in `execute_sql_request`.
+  Result<StoreResponse> execute(const StoreRequest& request, std::uint64_t& store_id);
+  Result<StoreResponse> execute(const StoreRequest& request) {
+    std::uint64_t store_id = 0;
+    return execute(request, store_id);
+  }
 
   template <class Request>
   Result<typename Request::Response> execute(Request request) {

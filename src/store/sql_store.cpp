@@ -216,16 +216,11 @@ class RequestHandler {
     PruneProgress progress{.has_more = ids.size() == limit};
     for (const auto& [match_id] : std::set(ids.begin(), ids.end())) {
       transaction_.execute("SELECT tickwire_lock($1)", match_id);
-      for (const auto& [ordinal, is_complete] : transaction_.execute<std::size_t, bool>(
-               "DELETE FROM tickwire_matches WHERE match_id = $2 AND " + is_prunable +
-                   " RETURNING ordinal, is_complete",
-               watermark, match_id)) {
-        ++progress.match_count;
-        if (!is_complete) {
-          delete_uploads(transaction_, match_id, ordinal);
-        }
-        delete_live_time(transaction_, match_id, ordinal);
-      }
+      progress.match_count += transaction_
+                                  .execute("DELETE FROM tickwire_matches WHERE match_id = $2 AND " +
+                                               is_prunable + " RETURNING ordinal",
+                                           watermark, match_id)
+                                  .size();
     }
     transaction_.execute("DELETE FROM tickwire_nodes WHERE heartbeat_time <= $1",
                          cluster_.now - kNodeRetention);
@@ -235,7 +230,7 @@ class RequestHandler {
   }
 
   Response operator()(const StoreGetState& /*request*/) {
-    StoreState state{cluster_.is_recovering, cluster_.prune_watermark, {}, {}};
+    StoreState state{cluster_.is_recovering, cluster_.prune_watermark, {}, {}, cluster_.store_id};
     for (auto& [node, time] : transaction_.execute<std::string, WallTime>(
              R"(SELECT node, reconciliation_time FROM tickwire_nodes WHERE is_deregistered = 0
                 ORDER BY node)")) {
@@ -274,12 +269,12 @@ class RequestHandler {
 
 }  // namespace
 
-Result<StoreResponse> execute_sql_request(SqlConnection& connection,
-                                          const std::string& cluster_name,
+Result<StoreResponse> execute_sql_request(SqlConnection& connection, StoreIdentity& identity,
                                           const StoreRequest& request) {
   SqlTransaction transaction(connection);
-  const ClusterRow cluster = read_cluster_row(transaction, cluster_name);
+  const ClusterRow cluster = read_cluster_row(transaction, identity);
   TICKWIRE_RETURN_IF_ERROR(transaction.get_status());
+  identity.store_id = cluster.store_id;
   Result<StoreResponse> response = std::visit(RequestHandler(transaction, cluster), request);
   // kFailedPrecondition describes a row, so it needs a confirmation too.
   if (response.is_ok() || response.get_status().get_code() == StatusCode::kFailedPrecondition) {

@@ -64,7 +64,8 @@ Result<std::unique_ptr<SqliteConnection>> SqliteConnection::open(
   sqlite3_busy_timeout(database, kLockTimeoutMs);
   if (sqlite3_exec(
           database,
-          "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY",
+          "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY; "
+          "PRAGMA foreign_keys = ON",
           nullptr, nullptr, nullptr) != SQLITE_OK) {
     return connection->get_last_error();
   }

@@ -232,6 +232,7 @@ struct StoreState {
   // The registered nodes, by whether they have made a whole pass since recovery mode last began.
   std::vector<std::string> reconciled_nodes;
   std::vector<std::string> unreconciled_nodes;
+  std::uint64_t store_id = 0;
 };
 
 struct StoreGetState {

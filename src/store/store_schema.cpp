@@ -6,10 +6,11 @@ namespace tickwire {
 namespace {
 
 // Times are microseconds since 1970, and 0 means never. {0} makes a column compare bytewise.
+// {1} deletes a row with its parent, so that a later match with the same id inherits nothing.
 constexpr std::array kTables{
     R"(CREATE TABLE tickwire_cluster (
          name TEXT PRIMARY KEY, schema_version BIGINT NOT NULL, is_recovering BIGINT NOT NULL,
-         recovery_time BIGINT NOT NULL, prune_watermark BIGINT NOT NULL))",
+         recovery_time BIGINT NOT NULL, prune_watermark BIGINT NOT NULL, store_id BIGINT NOT NULL))",
     // No time has an index, so that a heartbeat is a heap-only update.
     R"(CREATE TABLE tickwire_nodes (
          node TEXT {0} PRIMARY KEY, run_id BIGINT NOT NULL, record BYTEA NOT NULL,
@@ -25,15 +26,18 @@ constexpr std::array kTables{
          WHERE acknowledgement_time > 0)",
     R"(CREATE TABLE tickwire_unfinished_matches (
          match_id TEXT {0} NOT NULL, ordinal BIGINT NOT NULL, live_time BIGINT NOT NULL,
-         PRIMARY KEY (match_id, ordinal)))",
+         PRIMARY KEY (match_id, ordinal),
+         FOREIGN KEY (match_id, ordinal) REFERENCES tickwire_matches {1}))",
     R"(CREATE TABLE tickwire_uploads (
          match_id TEXT {0} NOT NULL, ordinal BIGINT NOT NULL, upload_index BIGINT NOT NULL,
          header BYTEA NOT NULL, next_event BIGINT NOT NULL, is_finished BIGINT NOT NULL,
-         PRIMARY KEY (match_id, ordinal, upload_index)))",
+         PRIMARY KEY (match_id, ordinal, upload_index),
+         FOREIGN KEY (match_id, ordinal) REFERENCES tickwire_matches {1}))",
     R"(CREATE TABLE tickwire_event_pages (
          match_id TEXT {0} NOT NULL, ordinal BIGINT NOT NULL, upload_index BIGINT NOT NULL,
          end_event BIGINT NOT NULL, first_event BIGINT NOT NULL, events BYTEA NOT NULL,
-         PRIMARY KEY (match_id, ordinal, upload_index, end_event)))",
+         PRIMARY KEY (match_id, ordinal, upload_index, end_event),
+         FOREIGN KEY (match_id, ordinal, upload_index) REFERENCES tickwire_uploads {1}))",
 };
 
 constexpr std::array kPostgresqlStatements{
@@ -56,9 +60,11 @@ constexpr std::array kPostgresqlStatements{
 
 }  // namespace
 
-ClusterRow read_cluster_row(SqlTransaction& transaction, const std::string& cluster_name) {
-  const auto rows = transaction.execute<std::string, int, WallTime, bool, WallTime, WallTime>(
-      R"(SELECT name, schema_version, tickwire_now(), is_recovering, recovery_time, prune_watermark
+ClusterRow read_cluster_row(SqlTransaction& transaction, const StoreIdentity& expected) {
+  const auto rows = transaction.execute<std::string, int, WallTime, bool, WallTime, WallTime,
+                                        StoreId>(
+      R"(SELECT name, schema_version, tickwire_now(), is_recovering, recovery_time, prune_watermark,
+                store_id
          FROM tickwire_cluster)");
   if (rows.size() != 1) {
     transaction.fail(make_error(StatusCode::kUnavailable,
@@ -66,21 +72,31 @@ ClusterRow read_cluster_row(SqlTransaction& transaction, const std::string& clus
                                 rows.size()));
     return {};
   }
-  const auto& [name, version, now, is_recovering, recovery_time, prune_watermark] = rows.front();
+  const auto& [name, version, now, is_recovering, recovery_time, prune_watermark, store_id] =
+      rows.front();
   if (version != kStoreSchemaVersion) {
     transaction.fail(make_error(StatusCode::kUnavailable,
                                 "the store has schema version {}, but this release requires {}",
                                 version, kStoreSchemaVersion));
-  } else if (name != cluster_name) {
+  } else if (name != expected.cluster_name) {
     transaction.fail(
         make_error(StatusCode::kUnavailable,
                    R"(the store belongs to cluster "{}", but store.cluster_name is "{}")", name,
-                   cluster_name));
+                   expected.cluster_name));
+  } else if (expected.store_id != 0 && store_id != expected.store_id) {
+    transaction.fail(make_error(
+        StatusCode::kUnavailable,
+        "the store has id {}, but store {} is expected; correct store.url, replace a lost store "
+        "with `tickwire store init --store-id {}`, or move this node and its results to the other "
+        "store by deleting {} in its journal directory",
+        format_store_id(store_id), format_store_id(expected.store_id),
+        format_store_id(expected.store_id), get_store_id_file_name(expected.store_id)));
   }
-  return {now, is_recovering, recovery_time, prune_watermark};
+  return {now, is_recovering, recovery_time, prune_watermark, store_id};
 }
 
-Status create_store_schema(SqlConnection& connection, const std::string& cluster_name) {
+Status create_store_schema(SqlConnection& connection, const StoreIdentity& identity,
+                           StoreId default_id) {
   const bool is_postgresql = connection.get_dialect() == SqlDialect::kPostgresql;
   SqlTransaction transaction(connection);
   if (is_postgresql) {
@@ -92,17 +108,19 @@ Status create_store_schema(SqlConnection& connection, const std::string& cluster
                     : "SELECT 1 FROM sqlite_master WHERE name = 'tickwire_cluster'");
   if (tables.empty()) {
     for (const char* const table : kTables) {
-      transaction.execute(fmt::format(fmt::runtime(table), is_postgresql ? R"(COLLATE "C")" : ""));
+      transaction.execute(fmt::format(fmt::runtime(table), is_postgresql ? R"(COLLATE "C")" : "",
+                                      "ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED"));
     }
     if (is_postgresql) {
       for (const char* const statement : kPostgresqlStatements) {
         transaction.execute(statement);
       }
     }
-    transaction.execute("INSERT INTO tickwire_cluster VALUES ($1, $2, 0, 0, 0)", cluster_name,
-                        kStoreSchemaVersion);
+    transaction.execute("INSERT INTO tickwire_cluster VALUES ($1, $2, 0, 0, 0, $3)",
+                        identity.cluster_name, kStoreSchemaVersion,
+                        identity.store_id == 0 ? default_id : identity.store_id);
   }
-  read_cluster_row(transaction, cluster_name);
+  read_cluster_row(transaction, identity);
   return transaction.commit();
 }
 

@@ -89,6 +89,13 @@ TEST_F(EventPageTest, JoinedPageEndsAtTheLimit) {
   expect_first_page(expected);
 }
 
+TEST_F(EventPageTest, JoinedPageOfARunningMatchEndsAtTheLimit) {
+  start_match({});
+  const EventPage expected = play_events(1001);
+  set_member_conditions({.egress_kbit_s = 500});
+  expect_first_page(expected);
+}
+
 TEST_F(EventPageTest, PageOfAnAbortedMatchIsFullOverAThrottledLink) {
   start_match({});
   call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(kEventCount)});
@@ -109,10 +116,30 @@ TEST_F(EventPageTest, PageOfAFinishedMatchIsFullDespiteSlowAndDistantHolders) {
   expect_first_page(expected);
 }
 
-TEST_F(EventPageTest, PageIsShortAndNotTheLastIfItsPartsTakeTooLong) {
+TEST_F(EventPageTest, PageOfARunningMatchIsFullDespiteASlowAndDistantPrimary) {
+  for (const double kbit_s : {100, 200, 500}) {
+    start_match({.cluster = {.link_rtt_ms = 60}});
+    const EventPage expected = play_events(1000);
+    get_node(match.primary).set_conditions({.egress_kbit_s = kbit_s});
+    expect_first_page(expected);
+  }
+}
+
+TEST_F(EventPageTest, StandbyServesNoUnsavedEvent) {
   start_match({});
+  const EventPage expected = play_events(kEventCount);
+  set_member_conditions({.fsync_delay = 20s});
+  cluster->submit_request(node_index, SendCommandRequest{"m", make_event_storm_command(10)},
+                          [](const ControlResponse&) {});
+  cluster->run_for(200ms);
+  get_node(match.primary).set_conditions({.fsync_delay = 20s, .egress_kbit_s = 500});
+  expect_first_page(expected);
+}
+
+TEST_F(EventPageTest, PageIsShortAndNotTheLastIfItsPartsTakeTooLong) {
+  start_match({.cluster = {.link_rtt_ms = 60}});
   append_events(play_events(1000), live_events);
-  get_node(match.primary).set_conditions({.egress_kbit_s = 500});
+  set_member_conditions({.egress_kbit_s = 500});
   const EventPage page = read_page(1, node_index);
   EXPECT_FALSE(page.is_last_page);
   std::vector<Event> page_events;
@@ -164,7 +191,7 @@ TEST_F(EventPageTest, JoinedPageEndsAtTheSizeLimit) {
   const EventPage expected = play_events(1);
   ASSERT_FALSE(expected.is_last_page);
   ASSERT_LT(expected.events.size(), ReadEventsRequest().limit);
-  get_node(match.primary).set_conditions({.egress_kbit_s = 5000});
+  set_member_conditions({.egress_kbit_s = 5000});
   expect_first_page(expected);
 }
 
@@ -221,12 +248,6 @@ TEST_F(LastPageTest, LossOfTheLongestCopyChangesNeitherTheEventsNorTheResult) {
 TEST_F(ResultTest, PageIsNotTheLastWhileOtherNodesMayHaveSavedEvents) {
   play_match();
   const int node_index = find_uninvolved_node(match);
-  const auto set_member_conditions = [&](const NodeConditions& conditions) {
-    for (const ReplicaEndpoint& member :
-         {match.primary, match.standbys.at(0), match.standbys.at(1)}) {
-      get_node(member).set_conditions(conditions);
-    }
-  };
   set_member_conditions({.blocks_store = true});
   call<AppliedTick>(AbortMatchRequest{"m"}, node_index);
   cluster->run_for(5s);

@@ -46,6 +46,31 @@ class KeyMonitorTest : public ClusterTest {
   std::shared_ptr<const Keyring> other_keyring = generate_keyring(2);
 };
 
+TEST_F(KeyMonitorTest, GeneratedIdIsNotDeniedAfterTheKeysOfItsCreationAreGone) {
+  start_cluster_with_keys(5);
+  const Bytes backup = cluster->get_store().get_data().create_backup();
+  const std::string id = create_match("").match_id;
+  const Tick last_tick = call<AppliedTick>(EndMatchRequest{id}).tick;
+  cluster->run_for(5s);
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    restart_node(index, other_keyring);
+  }
+  // Without a row, only the id itself shows that this cluster has generated it.
+  cluster->get_store().set_interceptor([](int /*node_index*/, const StoreRequest& request) {
+    return StoreRequestFault{.drops_request = std::holds_alternative<StoreReportMatches>(request)};
+  });
+  cluster->get_store().get_data().restore_backup(backup);
+  cluster->run_for(5s);
+  ASSERT_EQ(count_ready_nodes(), 5);
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    EXPECT_EQ(get_error(GetResultRequest{id}, index).get_code(), StatusCode::kUnavailable);
+  }
+
+  cluster->get_store().set_interceptor({});
+  cluster->run_for(15s);
+  EXPECT_EQ(call<MatchResult>(GetResultRequest{id}).last_tick, last_tick);
+}
+
 TEST_F(KeyMonitorTest, NodeWithOtherKeysIsNeverReadyAndLeavesPlacementUntilItIsReloaded) {
   start_cluster_with_keys(40);
   restart_node(0, other_keyring);

@@ -16,6 +16,13 @@ class ResultTest : public ArchiveTest {
     return std::stoi(replica.worker.node.substr(sizeof "node"));
   }
 
+  void set_member_conditions(const NodeConditions& conditions) {
+    for (const ReplicaEndpoint& member :
+         {match.primary, match.standbys.at(0), match.standbys.at(1)}) {
+      get_node(member).set_conditions(conditions);
+    }
+  }
+
   // Counts the files on all disks whose names end with `suffix`.
   std::ptrdiff_t count_files(std::string_view suffix) {
     std::ptrdiff_t count = 0;

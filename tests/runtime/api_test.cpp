@@ -83,6 +83,8 @@ TEST_F(ApiTest, EveryRequestAndResponseSurvivesTheRoundTrip) {
                                           .standby_count = 2,
                                           .session_count = 3,
                                           .unprotected_match_count = 4,
+                                          .witness_count = 5,
+                                          .missing_voter_match_count = 6,
                                           .load = 0.5,
                                           .spare_capacity = 0.25,
                                           .snapshot_rate_limit = 20}}};

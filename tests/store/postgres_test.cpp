@@ -220,6 +220,12 @@ TEST_F(PostgresTest, WrongDatabaseIsRefused) {
   other.cluster_name = "other";
   EXPECT_THAT(get_error(other), HasSubstr(R"(belongs to cluster "tickwire")"));
   EXPECT_THAT(initialize_store(other).get_message(), HasSubstr("belongs to cluster"));
+  other = options;
+  other.store_id = call(StoreGetState()).store_id;
+  EXPECT_TRUE(initialize_store(other).is_ok());
+  other.store_id ^= 2;
+  EXPECT_THAT(get_error(other), HasSubstr("correct store.url"));
+  EXPECT_THAT(initialize_store(other).get_message(), HasSubstr("is expected"));
   EXPECT_THAT(get_error(replace_in_url("/postgres\\?", "/template1?")),
               HasSubstr("tickwire store init"));
   query_first_member("UPDATE tickwire_cluster SET schema_version = 2");

@@ -38,7 +38,9 @@ struct ServeRequest {
   using Response = ServeResponse;
   ControlRequest request;
   Incarnation incarnation = 0;  // 0 matches any.
-  TICKWIRE_FIELDS(request, incarnation)
+  // A standby may answer a ReadEventsRequest, with those saved events that it knows of.
+  bool accepts_standby = false;
+  TICKWIRE_FIELDS(request, incarnation, accepts_standby)
 };
 
 inline constexpr Duration kQuorumReadTimeout = 150ms;

@@ -1,5 +1,5 @@
-// Fetches a page of events from a primary, in parts if the whole page does not arrive. A throttled
-// link drops the end of every large response, and a lossy one drops a datagram of most.
+// Fetches a page of events of a running match whose primary has not delivered it in one response. A
+// throttled link drops the end of every large response, and a lossy one drops a datagram of most.
 #pragma once
 
 #include "node/replica/primary_calls.h"
@@ -7,15 +7,16 @@
 
 namespace tickwire {
 
-// Passes the primary's reply, or the error of the call, which is kUnavailable for a timeout.
+// Passes the replica's reply, or the error of the call, which is kUnavailable for a timeout.
 using EventPartReader =
     std::function<void(const ReadEventsRequest&, Callback<Result<ServeResponse>>)>;
 
-// Requests the whole page. Only after a timeout does it request smaller parts and join them, which
-// is safe because saved events never change. Passes the last failure if not even one event arrives.
-// No part is requested after `deadline`, so the page can then be short, but not empty.
-void fetch_event_page(const Scheduler& scheduler, const ReadEventsRequest& request,
-                      EventPartReader read_part, TimePoint deadline,
+// Joins parts from each of `sources` in turn, which is safe because saved events never change. The
+// last source is the primary, since only that knows where the saved events end. A timeout makes the
+// parts smaller. `handle_progress` gets the incomplete page after each part that adds events.
+// `callback` gets the complete page, or the primary's failure.
+void fetch_event_page(const ReadEventsRequest& request, std::vector<EventPartReader> sources,
+                      Callback<EventPage> handle_progress,
                       Callback<Result<ServeResponse>> callback);
 
 }  // namespace tickwire

@@ -171,11 +171,8 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
     const auto* const events = std::get_if<ReadEventsRequest>(&request_);
     // The first attempt may go to a cached primary that has failed, and must give up on it quickly.
     if (++attempt_count_ > 1 && events != nullptr) {
-      fetch_event_page(
-          context_.scheduler, *events,
-          std::bind_front(&Forwarding::call_replica, shared_from_this(), record_.primary.worker),
-          operation_->get_deadline() - 2 * kQueryTimeout - kInteractiveRetryPolicy.min_delay,
-          bind_method(&Forwarding::handle_reply));
+      fetch_event_page(*events, list_event_sources(), bind_method(&Forwarding::keep_partial_page),
+                       bind_method(&Forwarding::handle_reply));
     } else if (is_queued_for_tick(request_)) {
       // A call to a failed primary has an unknown outcome, so a harmless one goes first.
       call_replica(record_.primary.worker, GetMatchRequest{query_.match_id},
@@ -185,13 +182,39 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
     }
   }
 
+  // The primary's link also carries the replication, so one standby supplies what it has.
+  std::vector<EventPartReader> list_event_sources() {
+    std::vector<EventPartReader> sources;
+    const auto add_source = [&](const ReplicaEndpoint& replica, bool accepts_standby) {
+      sources.emplace_back(
+          [self = shared_from_this(), worker = replica.worker, accepts_standby](
+              const ReadEventsRequest& part, Callback<Result<ServeResponse>> callback) {
+            if (!self->operation_->is_complete()) {
+              self->call_replica(worker, part, std::move(callback), accepts_standby);
+            }
+          });
+    };
+    if (!record_.standbys.empty()) {
+      add_source(record_.standbys[attempt_count_ % record_.standbys.size()], true);
+    }
+    add_source(record_.primary, false);
+    return sources;
+  }
+
+  void keep_partial_page(EventPage page) {
+    if (page.events.size() > partial_event_count_) {
+      partial_event_count_ = page.events.size();
+      operation_->set_timeout_response({.body = std::move(page)});
+    }
+  }
+
   void call_replica(const WorkerEndpoint& worker, const ControlRequest& request,
-                    Callback<Result<ServeResponse>> callback) {
+                    Callback<Result<ServeResponse>> callback, bool accepts_standby = false) {
     Duration timeout = is_slow() ? 2 * kQueryTimeout : kQueryTimeout;
     if (is_queued_for_tick(request)) {
       timeout = is_repeatable(request) ? kRepeatableCommandTimeout : kCommandTimeout;
     }
-    context_.rpc.call(worker, ServeRequest{request, record_.incarnation},
+    context_.rpc.call(worker, ServeRequest{request, record_.incarnation, accepts_standby},
                       {timeout, !has_effect(request), list_relays(worker)}, std::move(callback));
   }
 
@@ -282,6 +305,7 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
   MatchConfig record_;  // Its primary gets the current attempt.
   std::vector<Peer> reachable_voters_;
   std::size_t attempt_count_ = 0;
+  std::size_t partial_event_count_ = 0;
 };
 
 }  // namespace

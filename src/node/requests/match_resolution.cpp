@@ -143,6 +143,9 @@ class Resolution : public std::enable_shared_from_this<Resolution> {
 
   void pass_result(ResolvedMatch match) {
     match.lookup = lookup_;
+    if (match.error.is_ok()) {
+      match.error = store_status_.value_or(Status());
+    }
     std::exchange(callback_, nullptr)(match);
   }
 

@@ -15,7 +15,7 @@ struct ResolvedMatch {
   };
 
   State state = State::kUnknown;
-  Status error{};        // For kUnknown and kAbsent.
+  Status error{};        // For kUnknown and kAbsent; otherwise that of a failed lookup.
   MatchConfig record{};  // For the other states.
   bool is_current = false;
   std::vector<Peer> reachable_voters{};

@@ -17,7 +17,8 @@ void Operation::schedule_timeout() {
     if (self && self->context_.get_now() < self->deadline_) {
       self->schedule_timeout();
     } else if (self) {
-      self->send_response({Status(StatusCode::kUnavailable, self->timeout_cause_)});
+      self->send_response(self->timeout_response_.value_or(
+          ControlResponse{Status(StatusCode::kUnavailable, self->timeout_cause_)}));
     }
   });
 }

@@ -18,6 +18,8 @@ class Operation : public std::enable_shared_from_this<Operation> {
   void schedule_timeout();
   void set_deadline(TimePoint deadline) { deadline_ = deadline; }
   void set_timeout_cause(std::string cause) { timeout_cause_ = std::move(cause); }
+  // With this, it completes with `response` instead.
+  void set_timeout_response(ControlResponse response) { timeout_response_ = std::move(response); }
   // Calls `start_attempt` after a delay, unless the operation is complete by then.
   void schedule_retry(std::string cause, std::function<void()> start_attempt);
   // An attempt may have been applied, or may still be. No later error then claims the opposite.
@@ -30,7 +32,6 @@ class Operation : public std::enable_shared_from_this<Operation> {
   [[nodiscard]] bool is_complete() const { return !respond_; }
   [[nodiscard]] bool may_take_effect() const { return may_take_effect_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
-  [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
   // Counts from the last extension of the deadline.
   [[nodiscard]] Duration get_elapsed_time() const {
     return context_.get_now() - (deadline_ - kRequestTimeout);
@@ -42,6 +43,7 @@ class Operation : public std::enable_shared_from_this<Operation> {
   TimePoint start_time_;
   TimePoint deadline_;
   std::string timeout_cause_ = "neither the store nor a node of the match has answered";
+  std::optional<ControlResponse> timeout_response_;
   bool may_take_effect_ = false;
 };
 

@@ -126,9 +126,10 @@ void serve_result_request(ServiceContext& context, const ControlRequest& request
   const std::string& match_id = get_match_id(request);
   if (!match.lookup || !match.lookup->match ||
       match.lookup->match->record.is_final() != match.record.is_final()) {
-    respond(ControlResponse{make_error(
-        StatusCode::kUnavailable, R"(the store {} the result of match "{}")",
-        match.lookup ? "has not yet received" : "has not answered a request for", match_id)});
+    respond(ControlResponse{
+        make_error(StatusCode::kUnavailable, R"(the store {} the result of match "{}"{}{})",
+                   match.lookup ? "has not yet received" : "has not answered a request for",
+                   match_id, match.error.is_ok() ? "" : ": ", match.error.get_message())});
     return;
   }
   const StoredMatch& row = *match.lookup->match;

@@ -100,35 +100,36 @@ ControlResponse issue_token(const IssueTokenRequest& request, const Replica& rep
   return {.body = IssuedToken{*std::move(token), claims.expiry_time}};
 }
 
-void read_events(const ReadEventsRequest& request, MatchRunner& runner, Tick saved_tick,
+void read_events(const ReadEventsRequest& request, HostedMatch& match,
                  const Callback<ServeResponse>& respond) {
   const EventSequence saved_end =
-      runner.get_match().get_event_log().count_saved_events(saved_tick) + 1;
+      match.find_match()->get_event_log().count_saved_events(match.get_replica().get_saved_tick()) +
+      1;
   const EventSequence first = std::min(request.first_sequence, saved_end);
-  runner.get_events().read_events(first, std::min(saved_end, first + request.limit),
-                                  EventPageBuilder::kMaxPageBytes,
-                                  [respond, limit = request.limit](const Result<EventLog>& events) {
-                                    if (!events.is_ok()) {
-                                      respond({Outcome::kAnswered, {events.get_status()}});
-                                      return;
-                                    }
-                                    EventPageBuilder builder(limit);
-                                    EventSequence sequence = events->get_first_sequence();
-                                    while (sequence < events->get_next_sequence() &&
-                                           builder.add_event(events->get_event(sequence))) {
-                                      ++sequence;
-                                    }
-                                    respond({Outcome::kAnswered, {.body = builder.take_page()}});
-                                  });
+  match.find_events()->read_events(
+      first, std::min(saved_end, first + request.limit), EventPageBuilder::kMaxPageBytes,
+      [respond, limit = request.limit](const Result<EventLog>& events) {
+        if (!events.is_ok()) {
+          respond({Outcome::kAnswered, {events.get_status()}});
+          return;
+        }
+        EventPageBuilder builder(limit);
+        EventSequence sequence = events->get_first_sequence();
+        while (sequence < events->get_next_sequence() &&
+               builder.add_event(events->get_event(sequence))) {
+          ++sequence;
+        }
+        respond({Outcome::kAnswered, {.body = builder.take_page()}});
+      });
 }
 
 // Answers a request that changes nothing in a running match.
-void answer_query(const ControlRequest& request, const HostedMatch& match, MatchRunner& runner,
+void answer_query(const ControlRequest& request, HostedMatch& match, const MatchRunner& runner,
                   TimePoint now, const Callback<ServeResponse>& respond) {
   if (std::holds_alternative<GetMatchRequest>(request)) {
     respond({Outcome::kAnswered, {.body = get_match_status(match, runner, now)}});
   } else if (const auto* const events = std::get_if<ReadEventsRequest>(&request)) {
-    read_events(*events, runner, match.get_replica().get_saved_tick(), respond);
+    read_events(*events, match, respond);
   } else {
     respond({Outcome::kAnswered,
              {make_error(StatusCode::kFailedPrecondition, R"(match "{}" is still running)",
@@ -156,6 +157,9 @@ class RequestServer {
       respond({Outcome::kAnswered, {std::move(status)}});
     } else if (match == nullptr || match->find_match() == nullptr) {
       respond({Outcome::kNotPrimary});
+    } else if (call.accepts_standby && match->get_replica().get_role() == ReplicaRole::kStandby &&
+               std::holds_alternative<ReadEventsRequest>(call.request)) {
+      serve_standby_events(std::get<ReadEventsRequest>(call.request), *match, respond);
     } else {
       serve_request(call.request, *match, respond);
     }
@@ -229,6 +233,15 @@ class RequestServer {
       } else {
         respond(make_unanswered_response(&match, Outcome::kNotPrimary));
       }
+    });
+  }
+
+  // The confirmation excludes a match that has finished and been acknowledged.
+  static void serve_standby_events(const ReadEventsRequest& request, HostedMatch& match,
+                                   const Callback<ServeResponse>& respond) {
+    match.confirm_record([request, respond, &match](bool is_confirmed) {
+      is_confirmed&& match.find_events() != nullptr ? read_events(request, match, respond)
+                                                    : respond({Outcome::kNotPrimary});
     });
   }
 

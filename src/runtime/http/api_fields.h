@@ -92,6 +92,8 @@ inline void map_fields(JsonMapper& mapper, WorkerStats& stats) {
   mapper.map("standby_count", stats.standby_count);
   mapper.map("session_count", stats.session_count);
   mapper.map("unprotected_match_count", stats.unprotected_match_count);
+  mapper.map("witness_count", stats.witness_count);
+  mapper.map("missing_voter_match_count", stats.missing_voter_match_count);
   mapper.map("load", stats.load);
   mapper.map("spare_capacity", stats.spare_capacity);
   mapper.map("snapshot_rate_limit", stats.snapshot_rate_limit);

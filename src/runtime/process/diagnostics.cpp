@@ -15,6 +15,7 @@
 #include "runtime/process/api_server_options.h"
 #include "runtime/process/layout_check.h"
 #include "runtime/system/cpu_affinity.h"
+#include "store/store_id_file.h"
 #include "transport/gcm_cipher.h"
 
 namespace tickwire {
@@ -216,7 +217,11 @@ std::vector<Finding> diagnose_node(const NodeConfig& config) {
   }
   std::vector<Finding> findings;
   if (!config.is_standalone) {
-    findings = diagnose_store(config.store);
+    const Result<StoreId> store_id =
+        read_store_id_file(DiskFileSystem(get_journal_directory(config.data_directory)));
+    StoreOptions store = config.store;
+    store.store_id = store_id.is_ok() ? *store_id : 0;
+    findings = diagnose_store(store);
     if (std::ranges::count(findings, Severity::kError, &Finding::severity) == 0) {
       findings.push_back(check_cluster_layout(config.store));
     }

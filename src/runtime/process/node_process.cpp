@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/control_plane/drain_status.h"
 #include "runtime/disk/disk_file_system.h"
 #include "runtime/http/api_fields.h"
 #include "runtime/http/api_router.h"
@@ -11,12 +12,12 @@
 #include "runtime/process/reload_outcome.h"
 #include "runtime/system/heap_maintainer.h"
 #include "runtime/system/signals.h"
+#include "store/store_id_file.h"
 
 namespace tickwire {
 namespace {
 
 constexpr Duration kMaxStandaloneStartTime = 5s;
-constexpr Duration kUploadProgressTimeout = 10s;
 constexpr std::chrono::seconds kShutdownTimeout = 10s;
 constexpr std::chrono::seconds kStalledShutdownTimeout = 1s;  // For the log's last lines.
 constexpr std::chrono::seconds kLogFlushTimeout = 3s;
@@ -62,7 +63,7 @@ class NodeProcess {
   void set_keys(NodeKeys keys);
   Status start_fault_injection();
   Status start_journal();
-  void start_store();
+  Status start_store();
   Status start_api();
   void add_node_routes();
   Status start_threads();
@@ -72,8 +73,6 @@ class NodeProcess {
   void change_mode(NodeMode mode);
   Status reload_secrets();
   void collect_output();
-  // Returns an error if the store may lack the data of an outbox file.
-  [[nodiscard]] Status check_pending_uploads() const;
   [[nodiscard]] ControlState get_control_state() const {
     return threads_.find_control_thread()->get_state();
   }
@@ -133,7 +132,7 @@ Status NodeProcess::start() {
   TICKWIRE_RETURN_IF_ERROR(server);
   server_ = std::move(*server);
   TICKWIRE_RETURN_IF_ERROR(start_journal());
-  start_store();
+  TICKWIRE_RETURN_IF_ERROR(start_store());
   TICKWIRE_RETURN_IF_ERROR(start_threads());
   if (config_.is_standalone) {
     wait_until_ready();
@@ -186,10 +185,15 @@ Status NodeProcess::start_journal() {
   return {};
 }
 
-void NodeProcess::start_store() {
+Status NodeProcess::start_store() {
+  const Result<StoreId> store_id = read_store_id_file(*journal_files_);
+  TICKWIRE_RETURN_IF_ERROR(store_id);
+  StoreOptions options = config_.store;
+  options.store_id = *store_id;
   store_ = std::make_unique<StoreClient>(
-      config_.store, std::bind_front(&NodeMonitor::handle_store_request, &monitor_),
-      config_.fault_injector.get());
+      std::move(options), std::bind_front(&NodeMonitor::handle_store_request, &monitor_),
+      config_.fault_injector.get(), *store_id == 0 ? journal_files_.get() : nullptr);
+  return {};
 }
 
 Status NodeProcess::start_threads() {
@@ -346,9 +350,8 @@ Status NodeProcess::supervise() {
       drain_deadline = std::min(drain_deadline, now + config_.drain_timeout);
     }
     const ControlPlaneStats stats = get_control_state().stats;
-    if (now > drain_deadline && !stats.is_empty &&
-        now > stats.last_upload_time + kUploadProgressTimeout) {
-      if (const Status status = check_pending_uploads(); !status.is_ok()) {
+    if (has_drain_timed_out(stats, drain_deadline, now)) {
+      if (const Status status = check_uploads(stats); !status.is_ok()) {
         logger.log(LogLevel::kError, "archive_error", {{"detail", status.get_message()}});
       }
       return make_error(StatusCode::kUnavailable,
@@ -359,21 +362,7 @@ Status NodeProcess::supervise() {
   }
   collect_output();  // A worker's last report precedes its change of state.
   logger.log(LogLevel::kInfo, "node_stopped");
-  return has_stalled() ? monitor_.get_stall_error() : check_pending_uploads();
-}
-
-Status NodeProcess::check_pending_uploads() const {
-  if (get_control_state().stats.has_unreadable_data) {
-    return {StatusCode::kUnavailable,
-            "the store may lack the data of unreadable files; keep this node's disk"};
-  }
-  const std::size_t file_count = get_control_state().stats.pending_upload_count;
-  return file_count == 0
-             ? Status()
-             : make_error(StatusCode::kUnavailable,
-                          "the store may lack the data of {} outbox files; keep this node's disk, "
-                          "and start the node again when the store is available",
-                          file_count);
+  return has_stalled() ? monitor_.get_stall_error() : check_uploads(get_control_state().stats);
 }
 
 void NodeProcess::collect_output() {

@@ -10,7 +10,6 @@
 #include "runtime/process/fault_injector.h"
 #include "runtime/sql/store_connector.h"
 #include "store/sql_store.h"
-#include "store/store_schema.h"
 
 namespace tickwire {
 namespace {
@@ -22,8 +21,12 @@ constexpr Duration kMaxQueueTime = 2500ms;
 
 class StoreClient::Implementation {
  public:
-  Implementation(StoreOptions options, Observer observer, const FaultInjector* faults)
-      : options_(std::move(options)), observer_(std::move(observer)), faults_(faults) {
+  Implementation(StoreOptions options, Observer observer, const FaultInjector* faults,
+                 FileSystem* id_files)
+      : options_(std::move(options)),
+        observer_(std::move(observer)),
+        faults_(faults),
+        unwritten_id_files_(id_files) {
     for (int count = find_sqlite_path(options_.url) ? 1 : 2; count > 0; --count) {
       threads_.emplace_back([this] { run_requests(); });
     }
@@ -96,11 +99,16 @@ class StoreClient::Implementation {
     return status.get_code() == StatusCode::kUnavailable ? status : Status();
   }
 
-  Result<StoreResponse> execute_task(StoreConnector& connector, const Task& task) const {
+  Result<StoreResponse> execute_task(StoreConnector& connector, const Task& task) {
     const auto execute_once = [&]() -> Result<StoreResponse> {
       const Result<SqlConnection*> connection = connector.connect();
       TICKWIRE_RETURN_IF_ERROR(connection);
-      return execute_sql_request(**connection, options_.cluster_name, task.request);
+      StoreIdentity identity{options_.cluster_name, store_id_};
+      Result<StoreResponse> response = execute_sql_request(**connection, identity, task.request);
+      if (identity.store_id != 0) {
+        bind_to_store(identity.store_id);
+      }
+      return response;
     };
     if (const NodeConditions faults = load_faults(faults_);
         faults.blocks_store || faults.blocks_cluster_output) {
@@ -118,9 +126,21 @@ class StoreClient::Implementation {
     return response;
   }
 
+  // A full disk delays only the file. A stalled one blocks one of the threads.
+  void bind_to_store(StoreId store_id) {
+    StoreId unset_id = 0;
+    store_id_.compare_exchange_strong(unset_id, store_id);
+    if (FileSystem* const files = unwritten_id_files_.exchange(nullptr);
+        files != nullptr && !write_store_id_file(*files, store_id_).is_ok()) {
+      unwritten_id_files_ = files;
+    }
+  }
+
   const StoreOptions options_;
   const Observer observer_;
   const FaultInjector* const faults_;
+  std::atomic<FileSystem*> unwritten_id_files_;
+  std::atomic<StoreId> store_id_ = options_.store_id;
   WakeupEvent interrupt_;
   std::mutex mutex_;
   std::condition_variable queue_changed_;
@@ -129,9 +149,10 @@ class StoreClient::Implementation {
   std::vector<std::thread> threads_;
 };
 
-StoreClient::StoreClient(StoreOptions options, Observer observer, const FaultInjector* faults)
-    : implementation_(
-          std::make_unique<Implementation>(std::move(options), std::move(observer), faults)) {}
+StoreClient::StoreClient(StoreOptions options, Observer observer, const FaultInjector* faults,
+                         FileSystem* id_files)
+    : implementation_(std::make_unique<Implementation>(std::move(options), std::move(observer),
+                                                       faults, id_files)) {}
 
 StoreClient::~StoreClient() = default;
 
@@ -155,7 +176,7 @@ Status initialize_store(const StoreOptions& options) {
   StoreConnector connector(options);
   const Result<SqlConnection*> connection = connector.connect();
   TICKWIRE_RETURN_IF_ERROR(connection);
-  return create_store_schema(**connection, options.cluster_name);
+  return initialize_schema(**connection, options);
 }
 
 }  // namespace tickwire

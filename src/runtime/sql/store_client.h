@@ -11,6 +11,7 @@
 namespace tickwire {
 
 class FaultInjector;
+class FileSystem;
 
 // Runs requests on at most two connections, each with its own thread, and reconnects after errors.
 // Requests may finish in any order. Thread-safe.
@@ -20,9 +21,10 @@ class StoreClient {
   // Gets each request's duration, and its error if the store was unavailable.
   using Observer = std::function<void(const Status&, Duration)>;
 
-  // `faults` must outlive the client.
+  // If `options.store_id` is 0, the client accepts only the first store that answers. It writes the
+  // id to `id_files`, if that is set; see store/store_id_file.h. Both pointers must outlive it.
   explicit StoreClient(StoreOptions options, Observer observer = {},
-                       const FaultInjector* faults = nullptr);
+                       const FaultInjector* faults = nullptr, FileSystem* id_files = nullptr);
   // Interrupts the requests in progress. No callback runs afterwards.
   ~StoreClient();
 

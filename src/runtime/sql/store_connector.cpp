@@ -7,6 +7,7 @@
 #include "runtime/system/text_encoding.h"
 #include "store/sqlite_connection.h"
 #include "store/store_schema.h"
+#include "transport/aead.h"
 
 namespace tickwire {
 namespace {
@@ -26,6 +27,11 @@ Result<std::string> read_password(const std::string& path) {
 }
 
 }  // namespace
+
+Status initialize_schema(SqlConnection& connection, const StoreOptions& options) {
+  return create_store_schema(connection, {options.cluster_name, options.store_id},
+                             SystemEntropy().draw_id());
+}
 
 Result<SqlConnection*> StoreConnector::connect() {
   if (is_connected()) {
@@ -52,7 +58,7 @@ StoreConnector::Connection StoreConnector::open_sqlite(const std::string& path) 
   }
   auto connection = SqliteConnection::open(path, read_wall_clock);
   TICKWIRE_RETURN_IF_ERROR(connection);
-  TICKWIRE_RETURN_IF_ERROR(create_store_schema(**connection, options_.cluster_name));
+  TICKWIRE_RETURN_IF_ERROR(initialize_schema(**connection, options_));
   return {*std::move(connection)};
 }
 

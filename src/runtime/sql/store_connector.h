@@ -6,6 +6,9 @@
 
 namespace tickwire {
 
+// See `create_store_schema`.
+Status initialize_schema(SqlConnection& connection, const StoreOptions& options);
+
 // Keeps one connection to the store, and replaces it once it is broken. Not thread-safe.
 //
 // libpq would return to the first writable server of the URL, which may be a deposed primary whose

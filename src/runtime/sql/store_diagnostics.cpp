@@ -71,8 +71,9 @@ std::vector<Finding> diagnose_store(const StoreOptions& options) {
   if (!path) {
     check_postgres_server(**connection, options, findings);
   }
+  StoreIdentity identity{options.cluster_name, options.store_id};
   const Result<StoreState> state = get_typed_response<StoreGetState>(
-      execute_sql_request(**connection, options.cluster_name, StoreGetState()));
+      execute_sql_request(**connection, identity, StoreGetState()));
   if (!state.is_ok()) {
     findings.front() = {Severity::kError, "store", state.get_status().get_message()};
   } else if (state->is_recovering) {

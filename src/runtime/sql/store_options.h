@@ -13,6 +13,8 @@ struct StoreOptions {
   std::string password_file{};  // Read at each connection attempt.
   // False declares that the database is replicated by other means, as a managed service is.
   bool requires_synchronous_standby = true;
+  // If it is not 0, any other store is refused, and a new store gets this id.
+  std::uint64_t store_id = 0;
 
   bool operator==(const StoreOptions&) const = default;
 };

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/store_id_file.h"
+
 namespace tickwire {
 namespace {
 
@@ -242,6 +244,9 @@ void SimulatedNode::deliver_local_message(std::size_t thread_index, LocalMessage
 void SimulatedNode::start_process() {
   const int worker_count = environment_.options.cluster.threads_per_node;
   process_.has_crashed = false;
+  const Result<StoreId> store_id = read_store_id_file(*disk_);
+  process_.store_id = std::make_shared<StoreId>(store_id.is_ok() ? *store_id : 0);
+  process_.unwritten_store_id_files = *process_.store_id == 0 ? disk_.get() : nullptr;
   process_.journal = std::make_unique<SimulatedJournal>(
       environment_.queue, *disk_, process_.conditions, static_cast<std::size_t>(worker_count),
       environment_.random.draw_bits(),

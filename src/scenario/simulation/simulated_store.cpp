@@ -31,12 +31,12 @@ SimulatedStore::SimulatedStore(EventQueue& queue, int member_count,
       service_time_(from_seconds(1 / conditions.store_request_rate)),
       timeout_share_(conditions.store_timeout_percent / 100),
       max_leg_time_(kMaxLegTime + from_milliseconds(conditions.store_delay_ms / 2)),
-      data_([&queue] { return to_wall_time(queue.get_time()); }),
+      data_([&queue] { return to_wall_time(queue.get_time()); }, /*store_id=*/seed | 1),
       members_(static_cast<std::size_t>(member_count), StoreMemberState::kRunning),
       promotion_timer_(queue, [this] { promote_standby(); }) {}
 
 void SimulatedStore::submit_request(int node_index, StoreRequest request, TimePoint send_time,
-                                    Callback callback) {
+                                    Callback callback, std::shared_ptr<std::uint64_t> store_id) {
   ++attempt_count_;
   if (observer_) {
     observer_(request);
@@ -54,6 +54,7 @@ void SimulatedStore::submit_request(int node_index, StoreRequest request, TimePo
   if (!fault.drops_request) {
     const auto attempt = std::make_shared<Attempt>(
         Attempt{.request = std::move(request),
+                .store_id = std::move(store_id),
                 .response_delay = fault.response_delay,
                 .callback = fault.drops_response ? Callback() : std::move(callback)});
     queue_.post(send_time + fault.request_delay, [this, attempt] { receive_attempt(attempt); });
@@ -91,7 +92,7 @@ void SimulatedStore::receive_attempt(const AttemptPointer& attempt) {
 }
 
 void SimulatedStore::execute_attempt(const AttemptPointer& attempt) {
-  Result<StoreResponse> response = data_.execute(std::as_const(attempt->request));
+  Result<StoreResponse> response = data_.execute(attempt->request, *attempt->store_id);
   // A leader that has failed since it received the request leaves it committed and unconfirmed.
   if (get_leader_state() == StoreMemberState::kKilled) {
     answer_attempt(attempt, make_connection_error());

@@ -29,8 +29,9 @@ class SimulatedStore {
   SimulatedStore(EventQueue& queue, int member_count, const SimulationSection& conditions,
                  std::uint64_t seed);
 
-  // Calls `callback` at most once, later.
-  void submit_request(int node_index, StoreRequest request, TimePoint send_time, Callback callback);
+  // Calls `callback` at most once, later. `store_id` is as in `execute_sql_request`.
+  void submit_request(int node_index, StoreRequest request, TimePoint send_time, Callback callback,
+                      std::shared_ptr<std::uint64_t> store_id = std::make_shared<std::uint64_t>());
 
   // A commit needs the leader and a majority of the members.
   void set_member_state(int member_index, StoreMemberState state);
@@ -49,6 +50,7 @@ class SimulatedStore {
  private:
   struct Attempt {
     StoreRequest request;
+    std::shared_ptr<std::uint64_t> store_id;
     Duration response_delay{};
     Callback callback;  // Empty if the response is lost.
   };

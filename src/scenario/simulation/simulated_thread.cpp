@@ -4,6 +4,7 @@
 
 #include "node/control_plane/control_plane.h"
 #include "node/worker/worker.h"
+#include "store/store_id_file.h"
 
 namespace tickwire {
 namespace {
@@ -149,6 +150,11 @@ void SimulatedThread<Service, Io>::submit_store_request(std::uint64_t request_id
   const auto respond = [this, lifetime = std::weak_ptr(lifetime_),
                         request_id](Result<StoreResponse> response) {
     if (!lifetime.expired() && !process_.conditions.blocks_cluster_input) {
+      if (FileSystem*& files = process_.unwritten_store_id_files;
+          files != nullptr && response.is_ok() &&
+          write_store_id_file(*files, *process_.store_id).is_ok()) {
+        files = nullptr;
+      }
       post_message(
           [request_id, response = std::move(response)](Service& service, TimePoint now) mutable {
             service.handle_store_response(request_id, std::move(response), now);
@@ -157,7 +163,8 @@ void SimulatedThread<Service, Io>::submit_store_request(std::uint64_t request_id
   };
   apply_effect([this, request = std::move(request), respond, time = cpu_time_]() mutable {
     environment_.monitor.handle_store_request(process_.node_index, request);
-    environment_.store.submit_request(process_.node_index, std::move(request), time, respond);
+    environment_.store.submit_request(process_.node_index, std::move(request), time, respond,
+                                      process_.store_id);
   });
 }
 

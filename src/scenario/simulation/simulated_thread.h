@@ -17,6 +17,8 @@ struct ProcessContext {
   MachineClock clock;
   NodeConditions conditions;
   std::unique_ptr<SimulatedJournal> journal;
+  std::shared_ptr<std::uint64_t> store_id;  // As in `execute_sql_request`.
+  FileSystem* unwritten_store_id_files = nullptr;
   bool has_crashed = false;
   // Called when the game has crashed or the node has stopped. It must not destroy the caller.
   std::function<void()> request_exit;
