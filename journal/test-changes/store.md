@@ -20,6 +20,6 @@ Replacements are in `tests/store` and `tests/migration`, unless a row says other
 | `UpgradeTest.UnacknowledgedResultsOutliveTheRecordRetention` | Deleted | Records no longer expire. `StoreConformanceTest.PruningDeletesOnlyAcknowledgedMatchesAndBlocksTheirReturn` |
 | `OlderReleaseTest`, `OlderReleaseKnownIssueTest`, 5 `MixedReleaseRestoreTest`, `MixedReleaseKnownIssueTest` | Deleted | Old nodes never join a cluster. `ReleaseMigrationTest.IdsAreReservedFirstAndDirectoriesFollowInAnyOrder`, `MigrationTest.ResultIsImportedWithOnlyItsClaimOrWithoutKeys` |
 | `OlderReleaseCopyTest` | Ported | `ImportPlanTest.TombstoneExcludesEarlierCopiesAndThoseWithoutACreationTime` |
-| 6 `MovedMatchTest`, 5 `StaleMemberTest` | Deleted | Only the import identifies copies without an incarnation: `ImportPlanTest`, `ReleaseMigrationTest.DumpFromBeforeTheEndOfAMatchStillGivesItsResult`. |
-| `MovedMatchKnownIssueTest` | Ported, narrowed | `MigrationTest.ResultIsImportedAfterABackupThatNamesNoneOfItsReplicas`. The result is readable only by its incarnation. That also applies where 0.4.0 identified a copy by its node and served it under the id. |
+| 6 `MovedMatchTest`, 5 `StaleMemberTest` | Ported in part | Only the import identifies copies without an incarnation, so the cases of restart orders are gone: `MovedMatchTest`, `ImportPlanTest`, `ReleaseMigrationTest.DumpFromBeforeTheEndOfAMatchStillGivesItsResult`. |
+| `MovedMatchKnownIssueTest` | Now passing | `MigrationTest.ResultIsServedUnderItsIdAfterABackupThatNamesNoneOfItsReplicas` |
 | 3 `UnrecordedDefaultsTest`, 2 `UnrecordedDefaultsKnownIssueTest` (in `tests/node`) | Ported | The row is written as the import writes it. The expectations are unchanged, and the last two still fail as expected. |

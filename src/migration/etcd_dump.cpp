@@ -73,21 +73,24 @@ Result<bool> add_entry(EtcdDump& dump, const std::string& key, std::string_view 
 
 }  // namespace
 
-bool EtcdDump::may_have_expired(const std::string& match_id, Incarnation incarnation,
-                                WallTime creation_time) const {
+bool EtcdDump::may_have_been_evicted(const std::string& match_id, WallTime creation_time) const {
   const auto is_evicted = [&](const std::string& key) {
     const auto time = eviction_times.find(key);
     return time != eviction_times.end() && time->second != WallTime() &&
            creation_time - kClockMargin <= time->second;
   };
+  const std::size_t bucket = XXH3_64bits(match_id.data(), match_id.size()) % kLedgerBucketCount;
+  return is_evicted(fmt::format("expired/{:03x}", bucket)) || is_evicted("tombstones/" + match_id);
+}
+
+bool EtcdDump::may_have_expired(const std::string& match_id, Incarnation incarnation,
+                                WallTime creation_time) const {
   // Releases before 0.4.0 could delete an expired record without a trace.
   const auto contains_creation = [&](const Period& period) {
     return incarnation == 0 && period.start_time <= creation_time - kClockMargin &&
            creation_time + kClockMargin <= period.end_time;
   };
-  const std::size_t bucket = XXH3_64bits(match_id.data(), match_id.size()) % kLedgerBucketCount;
-  return is_evicted(fmt::format("expired/{:03x}", bucket)) ||
-         is_evicted("tombstones/" + match_id) ||
+  return may_have_been_evicted(match_id, creation_time) ||
          std::ranges::any_of(periods_of_use, contains_creation);
 }
 

@@ -24,6 +24,9 @@ struct EtcdDump {
   std::map<std::string, WallTime> eviction_times;
   std::vector<Period> periods_of_use;
 
+  // True if etcd has forgotten which matches with this id expired after `creation_time`.
+  [[nodiscard]] bool may_have_been_evicted(const std::string& match_id,
+                                           WallTime creation_time) const;
   // True if a match without a record may have been acknowledged, although `expired_ranges` lacks
   // it.
   [[nodiscard]] bool may_have_expired(const std::string& match_id, Incarnation incarnation,

@@ -12,6 +12,9 @@ namespace {
 
 using CopyGroup = std::vector<OldCopy>;  // Of one match, with the longest log first.
 
+// Half the default time for which the old releases kept an id taken.
+constexpr Duration kMinIdReuseInterval = 12h;
+
 // For an owner without an incarnation. Every run of the import derives the same one.
 Incarnation derive_incarnation(const std::string& match_id) {
   return XXH3_64bits(match_id.data(), match_id.size()) | 1;
@@ -62,8 +65,17 @@ class Planner {
     }
   }
 
+  // A record from a backup of etcd may name no replica that has a copy.
+  void select_assumed_owner(const std::vector<CopyGroup>& groups) {
+    const auto group = std::ranges::find_if(groups, std::bind_front(&Planner::fits_record, this));
+    if (group != groups.end() &&
+        std::ranges::none_of(groups, std::bind_front(&Planner::is_of_owner, this))) {
+      assumed_owner_ = &*group;
+    }
+  }
+
   void add_group(const CopyGroup& group) {
-    const bool is_owner = is_of_owner(group);
+    const bool is_owner = &group == assumed_owner_ || is_of_owner(group);
     const ArchiveSummary& summary = group.front().summary;
     if (const auto range = is_owner ? owner_.acknowledged_range : find_expired_range(group)) {
       if (summary.position > range->position || summary.first_event < range->first_event) {
@@ -126,6 +138,27 @@ class Planner {
         group, [&](const OldCopy& copy) { return config.has_member(copy.summary.replica_id); });
   }
 
+  [[nodiscard]] bool fits_record(const CopyGroup& group) const {
+    const MatchConfig& config = owner_.config;
+    const OldCopy& copy = group.front();
+    const ArchiveSummary& summary = copy.summary;
+    if (config.primary.id == 0 || owner_.acknowledged_range || summary.identity.incarnation != 0 ||
+        config.incarnation != 0 || summary.build != config.build || copy.is_orphaned() ||
+        is_foreign(copy) || find_expired_range(group)) {
+      return false;
+    }
+    if (std::ranges::count(owner_.listed_positions, summary.position) > 0) {
+      return true;  // The old cluster has served it.
+    }
+    const bool continues_record =
+        config.phase != MatchPhase::kEnded && summary.position.tick > config.min_tick &&
+        summary.position.term >= config.term + (owner_.listed_positions.empty() ? 0 : 1);
+    const bool may_be_of_earlier_match =
+        dump_.may_have_been_evicted(match_id_, summary.creation_time) ||
+        (config.is_final() && summary.creation_time + kMinIdReuseInterval < config.end_time);
+    return continues_record && !may_be_of_earlier_match;
+  }
+
   [[nodiscard]] bool is_foreign(const OldCopy& copy) const {
     return dump_.store_id != 0 && copy.store_id != 0 && copy.store_id != dump_.store_id;
   }
@@ -175,6 +208,7 @@ class Planner {
   std::vector<std::string>& warnings_;
   bool has_keys_ = false;  // The dump has a record or a claim, which `owner_` combines.
   OldRecord owner_;
+  const CopyGroup* assumed_owner_ = nullptr;
   std::vector<PlannedMatch> matches_;
 };
 
@@ -184,7 +218,9 @@ std::vector<PlannedMatch> plan_import(const EtcdDump& dump, const std::string& m
                                       std::vector<OldCopy> copies, bool has_cluster_stopped,
                                       std::vector<std::string>& warnings) {
   Planner planner(dump, match_id, warnings);
-  for (const CopyGroup& group : group_copies(std::move(copies))) {
+  const std::vector<CopyGroup> groups = group_copies(std::move(copies));
+  planner.select_assumed_owner(groups);
+  for (const CopyGroup& group : groups) {
     planner.add_group(group);
   }
   return std::move(planner).finish(has_cluster_stopped);

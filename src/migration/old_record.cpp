@@ -95,6 +95,9 @@ OldRecord parse_record(const Json& object) {
     config.stated_defaults = kUnknownStatedDefaults;
   }
   record.archived_positions = parse_archived_positions(object, config);
+  for (const Json& copy : object.value("archive_copies", Json::array_t())) {
+    record.listed_positions.push_back(parse_position(copy));
+  }
   const std::uint64_t end_time_ms = object.at("end_time_ms");
   if (std::cmp_greater(end_time_ms, Duration::max() / std::chrono::milliseconds(1))) {
     throw std::invalid_argument("end_time_ms is out of range");

@@ -19,6 +19,7 @@ struct OldRecord {
   // For each member whose node has written its archive file: a position that contains its log.
   // Another replica's longer copy may have replaced that file.
   std::map<ReplicaId, LogPosition> archived_positions{};
+  std::vector<LogPosition> listed_positions{};  // Of all copies that the record lists.
 };
 
 // Returns kDataLoss for malformed `text`.

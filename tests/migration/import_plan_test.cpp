@@ -20,6 +20,7 @@ class ImportPlanTest : public DirectoryTest {
   void add_copy(ReplicaId replica_id, LogPosition position,
                 WallTime creation_time = kCreationTime) {
     copies.push_back({{.match_id = "m",
+                       .build = make_record(MatchPhase::kRunning).build,
                        .replica_id = replica_id,
                        .position = position,
                        .saved_tick = position.tick,
@@ -56,6 +57,63 @@ TEST_F(ImportPlanTest, CopyOfAnEarlierMatchStaysSeparate) {
   EXPECT_EQ(plan[0].report.record.phase, MatchPhase::kAborted);
   EXPECT_NE(plan[0].report.record.incarnation, plan[1].report.record.incarnation);
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("incarnation 0000000000000008")));
+}
+
+// The record is from a backup of etcd, and the only copy is of a later member.
+class MovedMatchTest : public ImportPlanTest {
+ protected:
+  void SetUp() override {
+    ImportPlanTest::SetUp();
+    record.config = make_record(MatchPhase::kAborted, 0);
+    record.config.term = 2;
+    record.config.min_tick = 10;
+    record.config.end_time = kCreationTime + 1h;
+    add_copy(8, {2, 100});
+  }
+
+  bool is_copy_served() { return !create_plan().at(0).copies.empty(); }
+
+  OldRecord& record = dump.records["m"];
+};
+
+TEST_F(MovedMatchTest, CopyThatContinuesTheRecordIsServed) {
+  EXPECT_TRUE(is_copy_served());
+  record.config.phase = MatchPhase::kRunning;
+  EXPECT_EQ(create_plan().at(0).report.record.phase, MatchPhase::kEnded);
+  EXPECT_THAT(warnings, IsEmpty());
+}
+
+TEST_F(MovedMatchTest, CopyThatTheOldClusterHasListedIsServed) {
+  record.config.phase = MatchPhase::kEnded;
+  record.config.end_time = kCreationTime + 13h;
+  EXPECT_FALSE(is_copy_served());
+  record.listed_positions = {{2, 100}};
+  EXPECT_TRUE(is_copy_served());
+}
+
+TEST_F(MovedMatchTest, CopyOfALaterTermIsServedBesideAListedStaleCopy) {
+  record.listed_positions = {{2, 20}};
+  EXPECT_FALSE(is_copy_served());
+  ++copies[0].summary.position.term;
+  EXPECT_TRUE(is_copy_served());
+}
+
+TEST_F(MovedMatchTest, CopyThatEndsBeforeTheBackupIsNotServed) {
+  record.config.min_tick = 101;
+  EXPECT_FALSE(is_copy_served());
+}
+
+TEST_F(MovedMatchTest, CopyOfAnEarlierTermThanTheBackupIsNotServed) {
+  ++record.config.term;
+  EXPECT_FALSE(is_copy_served());
+}
+
+TEST_F(MovedMatchTest, CopyThatMayBeOfAnEarlierMatchIsNotServed) {
+  dump.eviction_times["tombstones/m"] = kCreationTime + 1min;
+  EXPECT_FALSE(is_copy_served());
+  dump.eviction_times.clear();
+  record.config.end_time = kCreationTime + 25h;
+  EXPECT_FALSE(is_copy_served());
 }
 
 TEST_F(ImportPlanTest, PublishedAbortStaysDespiteASavedEnd) {

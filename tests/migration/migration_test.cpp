@@ -281,20 +281,18 @@ TEST_F(MigrationTest, ResultIsImportedWithOnlyItsClaimOrWithoutKeys) {
   }
 }
 
-TEST_F(MigrationTest, ResultIsImportedAfterABackupThatNamesNoneOfItsReplicas) {
+TEST_F(MigrationTest, ResultIsServedUnderItsIdAfterABackupThatNamesNoneOfItsReplicas) {
   load_fixture("cluster-0.3.0");
   edit_record("bots-5f5c8812b69fd6d4-0", [](Json& record) {
     record.update({{"phase", "running"}, {"standbys", Json::array()}, {"min_tick", 0}});
     record["primary"].update({{"replica_id", "1"}, {"node", "node-9"}});
     record.erase("complete_position");
+    record.erase("archive_copies");
   });
   const MigrationSummary summary = *run_migration();
-  EXPECT_THAT(summary.incomplete_results, ElementsAre(HasSubstr("lacks the data of node-9")));
-  ASSERT_THAT(summary.warnings, ElementsAre(HasSubstr("is imported as incarnation")));
-  const std::string& warning = summary.warnings.front();
-  expect_answer(
-      {"bots-5f5c8812b69fd6d4-0", std::stoull(warning.substr(warning.rfind(' ')), nullptr, 16)},
-      answers["bots-5f5c8812b69fd6d4-0"]);
+  EXPECT_THAT(summary.incomplete_results, IsEmpty());
+  EXPECT_THAT(summary.warnings, IsEmpty());
+  expect_all_answers();
 }
 
 TEST_F(MigrationTest, FilesOfAnotherClusterAreLeftOut) {

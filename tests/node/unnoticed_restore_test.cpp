@@ -210,6 +210,20 @@ TEST_P(LostRowTest, TwoNodesWithEmptyDisksDoNotReuseAnId) {
   expect_reconciled_match(MatchPhase::kEnded);
 }
 
+TEST_F(ClusterTest, NodeThatNeverKnewARunningMatchFindsItWithoutItsRow) {
+  start_cluster({.cluster = {.node_count = 12}});
+  const Incarnation incarnation = create_match("m").incarnation;
+  cluster->get_store().set_interceptor([](int /*node_index*/, const StoreRequest& request) {
+    return StoreRequestFault{.drops_request = std::holds_alternative<StoreReportMatches>(request)};
+  });
+  cluster->run_for(1s);
+  cluster->get_store().get_data().delete_match("m");
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, index).summary.incarnation, incarnation);
+  }
+  EXPECT_EQ(get_error(GetMatchRequest{"other"}).get_code(), StatusCode::kNotFound);
+}
+
 // The first request has found the id free before the second one creates the match.
 TEST_F(ClusterTest, CreationsThatOverlapARestoreBothKeepTheirResults) {
   start_cluster({.cluster = {.node_count = 6}});

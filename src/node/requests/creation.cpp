@@ -46,7 +46,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
     if (spec_.match_id.empty()) {
       probe_silent_creators();
     } else {
-      resolve_match(context_, locator_, {spec_.match_id},
+      resolve_match(context_, locator_, {.match_id = spec_.match_id, .is_creation = true},
                     bind_method(&Creation::handle_resolution));
     }
   }

@@ -12,12 +12,13 @@ constexpr Duration kRowTimeout = 500ms;
 
 class Resolution : public std::enable_shared_from_this<Resolution> {
  public:
-  Resolution(ServiceContext& context, MatchLocator& locator, StoreGetMatch key, bool waits_for_row,
+  Resolution(ServiceContext& context, MatchLocator& locator, const MatchQuery& query,
              Callback<const ResolvedMatch&> callback)
       : context_(context),
         locator_(locator),
-        key_(std::move(key)),
-        waits_for_row_(waits_for_row),
+        key_{query.match_id, query.incarnation},
+        waits_for_row_(query.waits_for_row),
+        is_creation_(query.is_creation),
         callback_(std::move(callback)) {}
 
   void start_lookups() {
@@ -103,7 +104,12 @@ class Resolution : public std::enable_shared_from_this<Resolution> {
     if (cached && cached->config.is_final()) {
       return cached->config.end_time < lookup_->prune_watermark;
     }
-    return !cached || (located_ && located_->state != MatchState::kRunning);
+    if (!located_) {
+      return !cached && is_creation_;
+    }
+    return located_->state == MatchState::kFinished
+               ? located_->record.config.end_time < lookup_->prune_watermark
+               : located_->state != MatchState::kRunning;
   }
 
   [[nodiscard]] ResolvedMatch describe_located_match() const {
@@ -153,6 +159,7 @@ class Resolution : public std::enable_shared_from_this<Resolution> {
   MatchLocator& locator_;
   StoreGetMatch key_;
   bool waits_for_row_;
+  bool is_creation_;
   Callback<const ResolvedMatch&> callback_;  // Empty once it has been called.
   bool has_queried_voters_ = false;
   std::optional<LocatedMatch> located_;
@@ -166,9 +173,7 @@ class Resolution : public std::enable_shared_from_this<Resolution> {
 
 void resolve_match(ServiceContext& context, MatchLocator& locator, const MatchQuery& query,
                    Callback<const ResolvedMatch&> callback) {
-  std::make_shared<Resolution>(context, locator, StoreGetMatch{query.match_id, query.incarnation},
-                               query.waits_for_row, std::move(callback))
-      ->start_lookups();
+  std::make_shared<Resolution>(context, locator, query, std::move(callback))->start_lookups();
 }
 
 }  // namespace tickwire

@@ -26,6 +26,8 @@ struct MatchQuery {
   std::string match_id;
   std::optional<Incarnation> incarnation{};  // The default is the one that owns the id.
   bool waits_for_row = false;  // Without a quorum or after the end, wait even for a slow store.
+  // Most chosen ids of creations have no row, so those accept that without a search of the nodes.
+  bool is_creation = false;
 };
 
 // Calls `callback` once, possibly before returning. Only kAbsent and kUnresolved need the store.
