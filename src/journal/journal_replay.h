@@ -30,6 +30,8 @@ class JournalReplay {
   [[nodiscard]] const Match& get_match() const { return *match_; }
   // The frame that produced the current tick, or null if the state came from a seed.
   [[nodiscard]] const Frame* get_frame() const { return has_frame_ ? &frame_ : nullptr; }
+  // The size of that frame in the journal, which may have an earlier format.
+  [[nodiscard]] std::size_t get_stored_frame_bytes() const { return buffer_.size(); }
 
  private:
   Status advance_toward(Tick target_tick);

@@ -124,9 +124,7 @@ std::optional<ReplayFrameSize> Replay::get_frame_size() const {
   if (frame == nullptr) {
     return std::nullopt;
   }
-  Bytes bytes;
-  encode_frame(*frame, bytes);
-  return ReplayFrameSize{frame->kind != FrameKind::kInput, bytes.size(),
+  return ReplayFrameSize{frame->kind != FrameKind::kInput, state_->replay.get_stored_frame_bytes(),
                          frame->state_change.world_delta.size(),
                          frame->state_change.private_delta.size()};
 }
