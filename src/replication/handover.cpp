@@ -10,9 +10,10 @@ namespace {
 
 // Clients also probe the standbys for a moment after an outage of their own.
 constexpr Duration kMinProbingTime = 400ms;
-// For this long after a promotion, probes are about the previous primary: the first snapshot must
-// reach the clients, and their next message the standbys.
+// For this long after a new primary has released the missed ticks, probes are about the previous
+// primary: the snapshots must reach the clients, and their next message the standbys.
 constexpr Duration kProbeGraceAfterPromotion = 500ms;
+constexpr Duration kMaxUsualReleaseDelay = 200ms;
 // A proposal stops the match until it is decided, so a quorum must have just answered a read.
 constexpr Duration kMaxQuorumAnswerAge = 50ms;
 constexpr Duration kRetryInterval = 500ms;
@@ -66,7 +67,13 @@ std::optional<HandoverReason> Handover::update_reason(TimePoint now) {
   if (state_.log.get_last_tick() == inherited_tick_) {
     first_tick_time_ = now;  // The game may take long to restore.
   }
-  const bool is_new = inherited_tick_ > 0 && now - first_tick_time_ < kProbeGraceAfterPromotion;
+  const TimePoint replicated_time =
+      state_.start_time + get_tick_offset(state_.replicated_tick, state_.options.tick_rate);
+  has_caught_up_ |= now - replicated_time < kMaxUsualReleaseDelay || now - first_tick_time_ > kMaxLag;
+  if (!has_caught_up_ || first_tick_time_ == now) {
+    catch_up_time_ = now;
+  }
+  const bool is_new = inherited_tick_ > 0 && now - catch_up_time_ < kProbeGraceAfterPromotion;
   if (!is_new && !state_.log.get_last_position().is_final &&
       std::ranges::any_of(followers_, is_probed)) {
     probed_since_ = probed_since_.value_or(now);
@@ -147,8 +154,17 @@ bool Handover::poll_quorum(TimePoint now) {
   return state_.channel.poll_quorum(kMaxQuorumAnswerAge, now);
 }
 
+// True if this primary and the standbys that acknowledge its frames are a quorum.
+bool Handover::is_quorum_responsive(TimePoint now) const {
+  return state_.channel.get_monitor().has_quorum(
+      /*counts_self=*/true, [&](const VoterMonitor::Peer& peer) {
+        const Follower* const follower = followers_.find(peer.endpoint.id);
+        return follower != nullptr && follower->is_responsive(now);
+      });
+}
+
 // Returns whether a handover that starts now would stop the match only briefly. It takes a round
-// trip to the successor, two to the voters, and a message to the successor. A client whose address
+// trip to the successor, one to the voters, and a message to the successor. A client whose address
 // the successor lacks loses several round trips, so even unsaved events wait for that.
 bool Handover::poll_short_stall(const Follower& successor, TimePoint now) {
   if (successor.get_progress().health.is_missing_clients) {
@@ -162,7 +178,7 @@ bool Handover::poll_short_stall(const Follower& successor, TimePoint now) {
   if (now < next_measurement_time_ || !poll_quorum(now)) {
     return false;
   }
-  if (2 * state_.channel.get_monitor().get_round_trip_time() + path_time > kMaxShortStall) {
+  if (state_.channel.get_monitor().get_round_trip_time() + path_time > kMaxShortStall) {
     // Reading on until one answer happens to be quick would predict nothing.
     next_measurement_time_ = now + kRetryInterval;
     return false;
@@ -174,13 +190,16 @@ void Handover::start(HandoverReason reason, TimePoint now) {
   is_requested_ = reason == request_.reason;
   is_deferrable_ = is_deferrable(reason, now);
   Follower* const successor = select_successor(now);
-  if (successor == nullptr ||
-      !(is_deferrable_ ? poll_short_stall(*successor, now) : poll_quorum(now))) {
+  if (successor == nullptr) {
     return;
   }
-  if (reason == HandoverReason::kClientsUnreachable) {
-    state_.probe_backoff.record_handover();
+  // On a full link, the queries may pass only once the ticks have stopped.
+  if (!(is_deferrable_ ? poll_short_stall(*successor, now)
+                       : poll_quorum(now) || (is_urgent(reason) && is_quorum_responsive(now)))) {
+    return;
   }
+  reason_ = reason;
+  start_time_ = now;
   successor_id_ = successor->get_id();
   // New frames would keep a full link full. So an urgent handover waits until the standbys would
   // have taken over if the last frames cannot reach them.
@@ -206,12 +225,16 @@ void Handover::propose_when_caught_up(TimePoint now) {
   const Tick last_tick = state_.log.get_last_tick();
   const FollowerProgress& progress = successor->get_progress();
   if (!is_eligible(*successor, now) ||
-      std::min(progress.held_tick, progress.simulated_tick) < last_tick) {
+      std::min(progress.held_tick, progress.simulated_tick) < last_tick ||
+      !(state_.channel.has_answered_since(start_time_ - kMaxQuorumAnswerAge) || poll_quorum(now))) {
     return;
   }
   successor_id_ = 0;
   if (is_deferrable_ && progress.health.is_missing_clients) {
     return;  // A client has joined in the last frames.
+  }
+  if (reason_ == HandoverReason::kClientsUnreachable) {
+    state_.probe_backoff.record_handover();
   }
   MatchConfig proposal = state_.config;
   ++proposal.term;

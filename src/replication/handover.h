@@ -33,6 +33,7 @@ class Handover {
   }
   [[nodiscard]] bool is_deferrable(HandoverReason reason, TimePoint now) const;
   [[nodiscard]] bool poll_quorum(TimePoint now);
+  [[nodiscard]] bool is_quorum_responsive(TimePoint now) const;
   [[nodiscard]] bool poll_short_stall(const Follower& successor, TimePoint now);
   void start(HandoverReason reason, TimePoint now);
   void propose_when_caught_up(TimePoint now);
@@ -42,9 +43,13 @@ class Handover {
   Tick inherited_tick_;  // The last one that this primary did not run itself.
   Stagger leave_stagger_{0ms, 300ms};
   TimePoint first_tick_time_;  // Of this primary.
+  TimePoint catch_up_time_;  // When it had released the missed ticks, or had tried for kMaxLag.
+  bool has_caught_up_ = false;
   std::optional<TimePoint> probed_since_;
   TimePoint reason_since_ = kNever;
-  bool is_deferrable_ = false;  // Both as of the start of the handover.
+  TimePoint start_time_;  // This and the next three are set at the start of a handover.
+  HandoverReason reason_{};
+  bool is_deferrable_ = false;
   bool is_urgent_ = false;
   TimePoint next_measurement_time_ = TimePoint::min();  // Of the voters' round trip.
   Tick updated_tick_ = 0;                               // The last tick at the previous update.

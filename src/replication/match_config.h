@@ -78,6 +78,11 @@ struct ReplicaConfiguration {
   [[nodiscard]] std::vector<VoterEndpoint> list_voters() const;
   [[nodiscard]] std::size_t count_voters() const { return 1 + standbys.size() + witnesses.size(); }
   [[nodiscard]] bool is_majority(std::size_t count) const { return 2 * count > count_voters(); }
+  // Rule P6. Any two quorums share a voter, because each contains a replica.
+  [[nodiscard]] bool is_quorum(std::size_t replica_count, std::size_t witness_count) const {
+    return replica_count == 1 + standbys.size() ||
+           (replica_count > 0 && is_majority(replica_count + witness_count));
+  }
 
   bool operator==(const ReplicaConfiguration&) const = default;
 };

@@ -136,7 +136,7 @@ TEST_P(MassFailureTest, FailoverFindsAStandbyAfterEveryOtherWorkerHasRestarted) 
   }
   cluster->run_for(500ms);
   cluster->find_node(match.primary.worker.node).kill();
-  expect_recovery(
+  EXPECT_TRUE(
       cluster->run_until([&] { return count_events(NodeEventKind::kPrimaryChanged) > 0; }, 1s));
 }
 

@@ -19,6 +19,10 @@ constexpr Duration kMaxReplicationSilence = 500ms;
 bool PrimaryPipeline::update_leadership() {
   if (replica_.get_role() != ReplicaRole::kPrimary ||
       runner_.get_tick() < replica_.get_last_tick()) {
+    // A handover can be decided while the last snapshots still wait for the fsync of their events.
+    if (is_leading() && is_release_pending_ && replica_.get_role() == ReplicaRole::kStandby) {
+      release_output();
+    }
     if (std::exchange(term_, 0) != 0) {
       runner_.get_sessions().become_standby();
       runner_.get_backend_queue().cancel_requests();

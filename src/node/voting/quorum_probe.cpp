@@ -15,7 +15,11 @@ bool is_live(const ProbedVoter& voter) { return voter.description.state == Voter
 bool has_quorum(const QuorumProbe& probe, const auto& is_counted) {
   const MatchConfig& config = probe.record.config;
   const auto count = static_cast<std::size_t>(std::ranges::count_if(probe.voters, is_counted));
-  return config.is_majority(count) ||
+  const auto replica_count =
+      static_cast<std::size_t>(std::ranges::count_if(probe.voters, [&](const ProbedVoter& voter) {
+        return is_counted(voter) && config.has_member(voter.endpoint.id);
+      }));
+  return config.is_quorum(replica_count, count - replica_count) ||
          (config.count_voters() == 2 && count == 1 &&
           std::ranges::any_of(probe.voters, [&](const ProbedVoter& voter) {
             return voter.is_proven_gone && config.has_member(voter.endpoint.id);

@@ -15,7 +15,14 @@ Proposer::Proposer(Voter& voter, const VoterMonitor& monitor, EntropySource& ent
       monitor_(monitor),
       entropy_(entropy),
       value_(std::move(proposal)),
-      send_time_(now) {}
+      send_time_(now) {
+  // Rule P8. The own voter's promise shows whether any ballot has been used.
+  if (voter.get_record().config.primary.id == voter.get_id() &&
+      voter.get_promised_ballot() == Ballot()) {
+    ballot_ = {0, voter.get_id()};
+    start_accept_phase(now);
+  }
+}
 
 void Proposer::handle_message(const VoterMessage& message, TimePoint now) {
   if (message.revision == voter_.get_record().revision) {
@@ -53,8 +60,7 @@ const MatchConfig* Proposer::poll_decision(TimePoint now) {
     handle_reply(voter_.get_id(), voter_.handle_prepare({ballot_}), now);
   }
   if (phase_ == Phase::kPrepare && has_quorum()) {
-    start_phase(Phase::kAccept, now);
-    handle_reply(voter_.get_id(), voter_.handle_accept({ballot_, value_}), now);
+    start_accept_phase(now);
   }
   if (phase_ == Phase::kAccept && has_quorum()) {
     return &value_;
@@ -71,6 +77,11 @@ void Proposer::start_phase(Phase phase, TimePoint now) {
   phase_start_time_ = send_time_ = now;
 }
 
+void Proposer::start_accept_phase(TimePoint now) {
+  start_phase(Phase::kAccept, now);
+  handle_reply(voter_.get_id(), voter_.handle_accept({ballot_, value_}), now);
+}
+
 // Rule L2: one to four round trips, doubled by each rejection.
 void Proposer::start_backoff(TimePoint now) {
   const int exponent = std::min(rejection_count_++, kMaxBackoffExponent);
@@ -81,7 +92,7 @@ void Proposer::start_backoff(TimePoint now) {
 }
 
 void Proposer::send_requests(TimePoint now) {
-  send_time_ = monitor_.get_retry_time(phase_start_time_, now);
+  send_time_ = monitor_.get_retry_time(phase_start_time_, now, /*is_urgent=*/true);
   const VoterMessageBody request = phase_ == Phase::kPrepare
                                        ? VoterMessageBody(PrepareRequest{ballot_})
                                        : AcceptRequest{ballot_, value_};

@@ -23,6 +23,7 @@ class Proposer {
   enum class Phase : std::uint8_t { kBackoff, kPrepare, kAccept };
 
   void start_phase(Phase phase, TimePoint now);
+  void start_accept_phase(TimePoint now);
   void handle_reply(VoterId sender, const VoterMessageBody& reply, TimePoint now);
   void start_backoff(TimePoint now);
   void send_requests(TimePoint now);

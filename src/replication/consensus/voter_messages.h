@@ -11,7 +11,7 @@
 namespace tickwire {
 
 struct Ballot {
-  std::uint64_t round = 0;  // From 1.
+  std::uint64_t round = 0;  // Round 0 belongs to the primary (rule P8).
   VoterId proposer = 0;
 
   TICKWIRE_FIELDS(round, proposer)

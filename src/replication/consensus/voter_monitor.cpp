@@ -154,9 +154,11 @@ void VoterMonitor::send_query(Peer& peer, bool is_releasing, TimePoint now) {
   }
 }
 
-TimePoint VoterMonitor::get_retry_time(TimePoint start_time, TimePoint now) const {
-  return now + std::max(std::min(now - start_time + kMinRetryInterval, kMaxRetryInterval),
-                        round_trip_ * 3 / 2);
+TimePoint VoterMonitor::get_retry_time(TimePoint start_time, TimePoint now, bool is_urgent) const {
+  const Duration doubling_interval = now - start_time + kMinRetryInterval;
+  const Duration answer_timeout = round_trip_ * 3 / 2;
+  return now + std::clamp(doubling_interval, is_urgent ? Duration() : answer_timeout,
+                          std::max(kMaxRetryInterval, answer_timeout));
 }
 
 void VoterMonitor::send_periodic_messages(bool is_releasing, TimePoint now) {

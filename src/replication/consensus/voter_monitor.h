@@ -47,9 +47,15 @@ class VoterMonitor {
   // True if the peers that match `predicate`, and the own voter if `counts_self`, are a quorum.
   template <class Predicate>
   [[nodiscard]] bool has_quorum(bool counts_self, Predicate predicate) const {
-    const bool has_own_vote = counts_self && voter_.is_listed();
-    const auto count = std::ranges::count_if(peers_, predicate) + (has_own_vote ? 1 : 0);
-    return voter_.get_record().config.is_majority(count) ||
+    const MatchConfig& config = voter_.get_record().config;
+    const bool has_own_vote = counts_self && config.has_member(voter_.get_id());
+    std::size_t replica_count = has_own_vote ? 1 : 0;
+    std::size_t witness_count = 0;
+    for (const Peer& peer : peers_) {
+      (config.has_member(peer.endpoint.id) ? replica_count : witness_count) +=
+          predicate(peer) ? 1 : 0;
+    }
+    return config.is_quorum(replica_count, witness_count) ||
            (has_own_vote && peers_.size() == 1 && peers_.front().is_proven_gone);
   }
   // See Replica::is_confirmed_since.
@@ -68,7 +74,9 @@ class VoterMonitor {
   [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_; }
   // Returns when to repeat a request that is sent at `now`, and was first sent at `start_time`.
-  [[nodiscard]] TimePoint get_retry_time(TimePoint start_time, TimePoint now) const;
+  // Unless `is_urgent`, that takes more than a round trip.
+  [[nodiscard]] TimePoint get_retry_time(TimePoint start_time, TimePoint now,
+                                         bool is_urgent = false) const;
 
  private:
   struct Read {
