@@ -11,7 +11,7 @@ one losing proposal until after the deletion, when that condition held again. Th
 period from before the match's creation. That is how a node recognises another cluster with the same keys
 ([store-identity.md](store-identity.md)).
 
-**Workaround.** The files are kept. [Reassigning them](../docs/journals.md#another-clusters-etcd) restores the result.
+**Workaround.** The files are kept. Reassigning them restores the result.
 
 **Possible fix, not attempted.** Guard the write with the revision of the writer's registration, as a creation does. The
 identification would then have to wait for that registration, which changes the first start of every cluster.
