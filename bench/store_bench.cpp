@@ -8,6 +8,7 @@
 
 #include "common/histogram.h"
 #include "local_cluster/local_postgres.h"
+#include "local_cluster/temporary_directory.h"
 #include "match/event_log.h"
 #include "runtime/sql/store_client.h"
 

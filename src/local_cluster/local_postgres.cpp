@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <pwd.h>
 #include <sys/shm.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -32,41 +33,6 @@ std::string find_program(const std::string& name) {
     }
   }
   return newest.second;
-}
-
-std::vector<std::string> make_command(std::vector<std::string> arguments) {
-  arguments.front() = find_program(arguments.front());
-  if (geteuid() == 0) {
-    // A change of the user clears the parent-death signal.
-    arguments.insert(arguments.begin(),
-                     {"setpriv", "--reuid", kServerUser, "--regid", kServerUser, "--clear-groups",
-                      "--pdeathsig", "KILL", "--", "env", "--chdir=/"});
-  }
-  return arguments;
-}
-
-Status assign_to_server_user(const std::filesystem::path& path) {
-  if (geteuid() != 0) {
-    return {};
-  }
-  passwd entry{};
-  passwd* user = nullptr;
-  std::array<char, 4096> buffer{};
-  getpwnam_r(kServerUser, &entry, buffer.data(), buffer.size(), &user);
-  if (user == nullptr) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      R"(the user "{}" does not exist; install the package postgresql)",
-                      kServerUser);
-  }
-  return chown(path.c_str(), user->pw_uid, user->pw_gid) == 0
-             ? Status()
-             : make_system_error("cannot change the owner of " + path.string());
-}
-
-Status write_server_file(const std::filesystem::path& path, const Result<std::string>& content) {
-  TICKWIRE_RETURN_IF_ERROR(content);
-  TICKWIRE_RETURN_IF_ERROR(write_private_file(path, *content));
-  return assign_to_server_user(path);
 }
 
 // Returns field `number` of /proc/PID/stat, counted as in proc(5), or 0.
@@ -128,8 +94,9 @@ Result<std::unique_ptr<LocalPostgres>> LocalPostgres::start(const LocalPostgresO
   TICKWIRE_RETURN_IF_ERROR(self->create_primary());
   for (std::size_t index = 0; index < options.member_count; ++index) {
     self->members_.emplace_back(ChildProcessOptions{
-        make_command({"postgres", "-D", self->get_data_directory(index), "-p",
-                      std::to_string(self->first_port_ + index)}),
+        self->make_command({"postgres", "-D",
+                            self->get_server_path(self->get_data_directory(index)), "-p",
+                            std::to_string(self->first_port_ + index)}),
         options.directory / fmt::format("postgres-{}.log", index), options.cores});
     if (index > 0) {
       TICKWIRE_RETURN_IF_ERROR(self->copy_primary(index));
@@ -259,6 +226,60 @@ Result<std::string> LocalPostgres::query_member(std::size_t index, const std::st
   return (*connection)->query_text(sql);
 }
 
+std::vector<std::string> LocalPostgres::make_command(std::vector<std::string> arguments) const {
+  arguments.front() = find_program(arguments.front());
+  // A change of the user clears the parent-death signal.
+  if (server_user_) {
+    arguments.insert(arguments.begin(),
+                     {"sh", "-c", R"(exec "$@" 9<"$0")", get_data_root(), "setpriv", "--reuid",
+                      kServerUser, "--regid", kServerUser, "--clear-groups", "--pdeathsig", "KILL",
+                      "--", "env", "--chdir=/"});
+  } else if (geteuid() == 0) {
+    arguments.insert(arguments.begin(), {"unshare", fmt::format("--map-user={}", kServerUser),
+                                         "setpriv", "--pdeathsig", "KILL", "--"});
+  }
+  return arguments;
+}
+
+// The user may lack access to the parents of the data root, so `make_command` opens it beforehand.
+std::filesystem::path LocalPostgres::get_server_path(const std::filesystem::path& path) const {
+  return server_user_ ? "/proc/self/fd/9" / path.filename() : path;
+}
+
+Status LocalPostgres::create_data_root() {
+  TICKWIRE_RETURN_IF_ERROR(create_directory_tree(options_.directory));
+  if (mkdir(get_data_root().c_str(), S_IRWXU) != 0) {
+    return make_system_error("cannot create " + get_data_root().string());
+  }
+  if (geteuid() != 0) {
+    return {};
+  }
+  passwd entry{};
+  passwd* user = nullptr;
+  std::array<char, 4096> buffer{};
+  getpwnam_r(kServerUser, &entry, buffer.data(), buffer.size(), &user);
+  if (user == nullptr) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      R"(the user "{}" does not exist; install the package postgresql)",
+                      kServerUser);
+  }
+  if (chown(get_data_root().c_str(), user->pw_uid, user->pw_gid) == 0) {
+    server_user_.emplace(user->pw_uid, user->pw_gid);
+  } else if (errno != EINVAL) {  // That is the error for a user without a mapping.
+    return make_system_error("cannot change the owner of " + get_data_root().string());
+  }
+  return {};
+}
+
+Status LocalPostgres::write_server_file(const std::filesystem::path& path,
+                                        const Result<std::string>& content) const {
+  TICKWIRE_RETURN_IF_ERROR(content);
+  TICKWIRE_RETURN_IF_ERROR(write_private_file(path, *content));
+  return !server_user_ || chown(path.c_str(), server_user_->first, server_user_->second) == 0
+             ? Status()
+             : make_system_error("cannot change the owner of " + path.string());
+}
+
 Status LocalPostgres::run_program(std::vector<std::string> arguments) const {
   const std::string name = arguments.front();
   const std::filesystem::path log_file = options_.directory / (name + ".log");
@@ -297,19 +318,15 @@ Status LocalPostgres::create_primary() {
   const Result<std::uint16_t> first_port = ports_.reserve_ports(options_.member_count);
   TICKWIRE_RETURN_IF_ERROR(first_port);
   first_port_ = *first_port;
-  auto data_root = TemporaryDirectory::create();
-  TICKWIRE_RETURN_IF_ERROR(data_root);
-  data_root_ = *std::move(data_root);
-  TICKWIRE_RETURN_IF_ERROR(assign_to_server_user(get_data_root()));
-  TICKWIRE_RETURN_IF_ERROR(create_directory_tree(options_.directory));
+  TICKWIRE_RETURN_IF_ERROR(create_data_root());
   std::random_device random;
   password_ = fmt::format("{:08x}{:08x}{:08x}", random(), random(), random());
   const std::filesystem::path directory = get_data_directory(0);
   TICKWIRE_RETURN_IF_ERROR(write_server_file(get_data_root() / "password", password_));
   TICKWIRE_RETURN_IF_ERROR(
-      run_program({"initdb", "--pgdata", directory, "--username=tickwire", "--pwfile",
-                   get_data_root() / "password", "--auth=scram-sha-256", "--encoding=UTF8",
-                   "--no-locale", "--no-sync"}));
+      run_program({"initdb", "--pgdata", get_server_path(directory), "--username=tickwire",
+                   "--pwfile", get_server_path(get_data_root() / "password"),
+                   "--auth=scram-sha-256", "--encoding=UTF8", "--no-locale", "--no-sync"}));
   // A killed server would leave files in /dev/shm with the default dynamic_shared_memory_type.
   std::vector<std::string> settings{"listen_addresses = '127.0.0.1'",
                                     "unix_socket_directories = ''",
@@ -337,7 +354,7 @@ Status LocalPostgres::copy_primary(std::size_t index) {
   std::error_code error;
   std::filesystem::remove_all(directory, error);
   TICKWIRE_RETURN_IF_ERROR(
-      run_program({"pg_basebackup", "--pgdata", directory, "--dbname",
+      run_program({"pg_basebackup", "--pgdata", get_server_path(directory), "--dbname",
                    get_member_url(primary_index_), "--checkpoint=fast", "--no-sync"}));
   TICKWIRE_RETURN_IF_ERROR(write_server_file(directory / "standby.signal", std::string()));
   return write_server_file(directory / "postgresql.auto.conf",

@@ -3,13 +3,12 @@
 
 #include "local_cluster/port_reservation.h"
 #include "local_cluster/restartable_process.h"
-#include "local_cluster/temporary_directory.h"
 #include "runtime/http/http_client.h"
 
 namespace tickwire {
 
 struct LocalPostgresOptions {
-  std::filesystem::path directory;  // For the logs.
+  std::filesystem::path directory;  // Gets the logs, and the data in "postgres".
   // One server, or a primary and standbys of which any one confirms a commit.
   std::size_t member_count = 1;
   std::vector<int> cores{};
@@ -20,9 +19,8 @@ struct LocalPostgresOptions {
   std::vector<std::string> settings{};  // Further lines of postgresql.conf.
 };
 
-// PostgreSQL refuses to run as root, so root runs it as the user "postgres". That user may be
-// unable to reach `directory`, so the data is in a temporary directory, and ends with this object.
-// Thread-safe.
+// PostgreSQL refuses to run as root, so root runs it as the user "postgres", or with another uid
+// in a nested user namespace if its own namespace does not map that user. Thread-safe.
 class LocalPostgres {
  public:
   // Returns when every member accepts connections. The database is empty.
@@ -45,16 +43,20 @@ class LocalPostgres {
   // See PostgresConnection::query_text.
   [[nodiscard]] Result<std::string> query_member(std::size_t index, const std::string& sql,
                                                  Duration timeout = 10s) const;
-  // Runs one of PostgreSQL's programs, such as pg_dump, as the servers' user.
-  Status run_program(std::vector<std::string> arguments) const;
-  // The servers' user can write to it.
-  [[nodiscard]] const std::filesystem::path& get_data_root() const {
-    return data_root_->get_path();
-  }
 
  private:
   explicit LocalPostgres(LocalPostgresOptions options) : options_(std::move(options)) {}
 
+  [[nodiscard]] std::vector<std::string> make_command(std::vector<std::string> arguments) const;
+  Status run_program(std::vector<std::string> arguments) const;
+  Status create_data_root();
+  Status write_server_file(const std::filesystem::path& path,
+                           const Result<std::string>& content) const;
+  [[nodiscard]] std::filesystem::path get_data_root() const {
+    return options_.directory / "postgres";
+  }
+  // Returns the path by which the server's user reaches the file `path` of the data root.
+  [[nodiscard]] std::filesystem::path get_server_path(const std::filesystem::path& path) const;
   [[nodiscard]] std::string format_url(std::size_t first_index, std::size_t count) const;
   [[nodiscard]] std::filesystem::path get_data_directory(std::size_t index) const;
   [[nodiscard]] std::string format_primary_setting(std::size_t primary_index) const;
@@ -64,7 +66,7 @@ class LocalPostgres {
   void supervise_members();
 
   const LocalPostgresOptions options_;
-  std::unique_ptr<TemporaryDirectory> data_root_;
+  std::optional<std::pair<uid_t, gid_t>> server_user_;  // Set if root changes to that user.
   PortReservation ports_;
   std::uint16_t first_port_ = 0;
   std::string password_;
