@@ -141,6 +141,7 @@ class RequestHandler {
       TICKWIRE_RETURN_IF_ERROR(validate_report(report));
       const auto receipt = apply_repeated_report(transaction_, cluster_, report);
       receipts[index] = receipt ? *receipt : lock_match(report).apply_report(report);
+      receipts[index].recovery_time = cluster_.is_recovering ? cluster_.recovery_time : WallTime();
     }
     return {std::move(receipts)};
   }

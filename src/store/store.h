@@ -109,6 +109,7 @@ struct MatchReceipt {
   // For each copy, the event at which its upload must continue. No value means that the store
   // holds all that the copy can contribute, which may come from another replica.
   std::vector<std::optional<EventSequence>> next_events;
+  WallTime recovery_time{};  // From StoreReportMatches in recovery mode: the start of that mode.
 };
 
 // Creates missing rows, and returns one receipt for each report. It stores a copy that needs no

@@ -186,8 +186,16 @@ TEST_F(DeletionTest, PeriodicReportsRestoreEveryRow) {
   };
   cluster->run_for(1s);
   ASSERT_EQ(list_records().size(), kMatchCount);
+  int request_count = 0;
+  cluster->get_store().set_observer([&](const StoreRequest& request) {
+    request_count += std::holds_alternative<StoreReportMatches>(request) ? 1 : 0;
+  });
+  cluster->run_for(3s);
+  cluster->get_store().set_observer({});
+  EXPECT_LE(request_count, 6 * kNodeCount);
+
   get_store_data().clear();
-  cluster->run_for(5s);
+  cluster->run_for(4s);  // The period of the reports.
   EXPECT_EQ(list_records().size(), kMatchCount);
   EXPECT_EQ(count_events(NodeEventKind::kMatchAborted), 0);
 }

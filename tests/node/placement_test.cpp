@@ -118,18 +118,12 @@ TEST_F(PlacementTest, MachineThatIsShortOfCpuGetsFewerMatches) {
 TEST_F(PlacementTest, CreationCostsOneReadAndOneWrite) {
   start_cluster();
   cluster->run_for(5s);
-  std::size_t request_count = 0;
-  std::size_t report_count = 0;  // No creation waits for a report.
-  cluster->get_store().set_observer([&](const StoreRequest& request) {
-    ++(std::holds_alternative<StoreReportMatches>(request) ? report_count : request_count);
-  });
+  const std::size_t attempt_count = cluster->get_store().get_attempt_count();
   for (int index = 0; index < 50; ++index) {
     create_match("match-" + std::to_string(index));
   }
-  cluster->get_store().set_observer({});
-  // Each of the four nodes also lists the others and writes a heartbeat once per second.
-  EXPECT_LE(request_count, 2 * 50U + 20);
-  EXPECT_LE(report_count, 50U + 20);
+  // Each of the four nodes also lists the others, writes a heartbeat and reports its matches.
+  EXPECT_LE(cluster->get_store().get_attempt_count() - attempt_count, 2 * 50U + 20);
 }
 
 TEST_F(PlacementTest, MatchesOfAFailedMachineLandOnManyOthers) {

@@ -229,6 +229,17 @@ TEST_P(StoreConformanceTest, UnresolvedMatchIsOfferedAgainOnlyWithNewEvents) {
   EXPECT_THAT(read_payloads(), SizeIs(5));
 }
 
+TEST_P(StoreConformanceTest, SavedLastFrameWithoutAFinalRecordKeepsItsPages) {
+  const ResultCopy copy = make_final_copy(1, 5);
+  upload_copy(running, copy);
+  call(StoreAcknowledge{.match_id = "m", .is_unresolved = true});
+  const MatchReceipt receipt =
+      report_match({.match_id = "m", .revision = 2, .record = running, .copies = {copy}});
+  EXPECT_FALSE(receipt.is_complete);
+  EXPECT_FALSE(receipt.next_events.at(0));
+  EXPECT_TRUE(report_match({.match_id = "m", .revision = 3, .record = ended}).is_complete);
+}
+
 TEST_P(StoreConformanceTest, AbandonedMatchAcknowledgesItself) {
   MatchConfig record = ended;
   record.is_abandoned = true;

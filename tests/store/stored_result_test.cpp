@@ -93,6 +93,19 @@ TEST(MergeCopiesTest, UnsavedFinalFrameIsTheResultOnlyIfAMemberHasIt) {
   EXPECT_FALSE(merge_copies(make_record(MatchPhase::kEnded), copies).result.may_lack_events);
 }
 
+TEST(MergeCopiesTest, UnlistedCopyOfAnEarlierTermCountsOnlyUpToItsSavedTick) {
+  MatchConfig record = make_record(MatchPhase::kAborted);
+  record.term = 3;
+  std::vector copies{make_copy(9, 2, 20, 6)};
+  EXPECT_EQ(merge_copies(record, copies).result.event_count, 6U);
+  copies.push_back(make_copy(2, 1, 4, 4));
+  EXPECT_EQ(merge_copies(record, copies).result.event_count, 6U);
+  // A listed replica may have saved events that no copy knows as saved.
+  copies.push_back(make_copy(3, 1, 8, 4));
+  EXPECT_EQ(merge_copies(record, copies).result.event_count, 8U);
+  EXPECT_THAT(merge_copies(record, copies).result.missing_events, testing::IsEmpty());
+}
+
 TEST(MergeCopiesTest, AbortedResultIsCompleteAtTheCompletePosition) {
   MatchConfig record = make_record(MatchPhase::kAborted);
   record.complete_position = {1, 5};

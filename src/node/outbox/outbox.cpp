@@ -520,22 +520,24 @@ void Outbox::mark_confirmed(Entry& entry) {
   }
 }
 
-void Outbox::poll_pass(std::optional<TimePoint> start_time) {
+void Outbox::start_pass() {
+  pass_start_time_ = context_.get_now();
+  for (const auto& [incarnation, entry] : entries_) {
+    unconfirmed_.insert(incarnation);
+  }
+}
+
+void Outbox::poll_pass() {
+  std::erase_if(unconfirmed_, [&](Incarnation key) { return !entries_.contains(key); });
   if (unconfirmed_.empty() && registry_.is_loaded()) {
-    if (start_time) {
+    if (pass_start_time_) {
       context_.store.submit(StoreFinishReconciliation{context_.options.endpoint.node,
-                                                      context_.get_now() - *start_time},
+                                                      context_.get_now() - *pass_start_time_},
                             [](const Result<std::monostate>& /*response*/) {});
     }
-    start_time = context_.get_now();
-    for (const auto& [incarnation, entry] : entries_) {
-      unconfirmed_.insert(incarnation);
-    }
+    start_pass();
   }
-  context_.scheduler.run_after(5s, [this, start_time] {
-    std::erase_if(unconfirmed_, [&](Incarnation key) { return !entries_.contains(key); });
-    poll_pass(start_time);
-  });
+  context_.scheduler.run_after(5s, [this] { poll_pass(); });
 }
 
 bool Outbox::Entry::is_unstarted() const {

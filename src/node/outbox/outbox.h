@@ -68,7 +68,7 @@ class Outbox {
   // Does nothing if the entry's report is due earlier.
   void schedule_report(Entry& entry, Duration delay);
   void schedule_batch();
-  // The store has lost a confirmed result, so it may have lost others.
+  // For a store that has lost a confirmed result, or has entered recovery mode.
   void repeat_all_reports();
   // Limits the concurrent reads and uploads. Each `transfer` must end in `finish_transfer`.
   void queue_transfer(std::function<void()> transfer);
@@ -87,8 +87,9 @@ class Outbox {
 
   void mark_confirmed(Entry& entry);
   void mark_newest(const Entry& entry);
-  // Tells the store whenever it has confirmed every entry since `start_time`.
-  void poll_pass(std::optional<TimePoint> start_time);
+  void start_pass();
+  // Tells the store whenever it has confirmed every entry since `pass_start_time_`.
+  void poll_pass();
 
   [[nodiscard]] MatchReport make_report(const Entry& entry) const;
   [[nodiscard]] bool is_live(const Entry& entry) const;
@@ -110,7 +111,9 @@ class Outbox {
   TimePoint period_origin_;  // Periodic reports are a multiple of kLiveReportInterval after it.
   std::size_t file_count_ = 0;
   TimePoint last_upload_time_ = TimePoint::min();
-  std::set<Incarnation> unconfirmed_;            // In the current pass.
+  std::set<Incarnation> unconfirmed_;  // In the current pass.
+  std::optional<TimePoint> pass_start_time_;
+  WallTime recovery_time_;                       // The newest in a receipt.
   std::deque<std::function<void()>> transfers_;  // Those that have not started.
   std::size_t transfer_count_ = 0;
   std::size_t upload_bytes_ = kMaxUploadBytes / 2;
