@@ -95,7 +95,7 @@ void Outbox::load_files(int attempt_number) {
             schedule_report(entry, 0s);
           }
         }
-        poll_pass(std::nullopt);
+        poll_pass();
       });
 }
 
