@@ -24,6 +24,7 @@ assumptions of `docs/failure-model.md`. Tests of these files that are not listed
 | `DamagedCopyTest.CopyWithABadSector*` (two), `TruncatedCopyIsReplacedBeforeItsNextAudit` | Ported | The row is deleted, so that the damaged file is the only source. It is rebuilt from the journal, and deleted after the retention. |
 | `CorruptFileIsKeptUntilTheAcknowledgement` | Ported | `CorruptOnlyCopyTest.IsKeptBeyondTheRetentionUntilTheAcknowledgement`. |
 | `CorruptOriginsFileIsReportedAndRepaired` | Deleted | No origins file. |
+| `ScratchFileIsRestoredAfterManyFailedAttempts` | Changed | A standby answers the reads that the primary cannot, so both nodes get the fault. |
 | `LogIsClosedAlthoughItAndItsScratchFileAreDamaged` | Ported | The node keeps a partial file, and fetches no whole one. |
 | `CorruptOnlyCopyTest`, `UnreadableSegmentHides*`, `NodeThatRestartsOnAFullDisk*` | Ported | The fixture deletes the row, so that the file must be uploaded again. Files outlive the acknowledgement. `IsRebuiltWhenAReadFinds*` became `IsRebuiltWhenAnUploadFinds*`. |
 | `FileWithoutHeaderDoesNotReserveTheId*`, `IdIsFreeIfTheHolderIsDown*` | Ported; now passing | `DoesNotReserveTheIdOfAPrunedMatch`. |

@@ -120,13 +120,17 @@ TEST_F(DamagedCopyTest, UnreadableSegmentHidesNoArchiveFileAndIsRecoveredByALate
 
 TEST_F(DamagedCopyTest, ScratchFileIsRestoredAfterManyFailedAttempts) {
   create_storm_match(1, 10, {.cluster = {.node_count = 2}});
-  SimulatedNode& node = find_primary_node();
-  ASSERT_TRUE(node.get_disk().remove_file(list_files(node, "scratch-").at(0).name).is_ok());
-  node.get_disk().set_unreadable_file(list_files(node, "journal-").back().name);
+  const std::array nodes{&cluster->get_node(0), &cluster->get_node(1)};
+  for (SimulatedNode* node : nodes) {
+    ASSERT_TRUE(node->get_disk().remove_file(list_files(*node, "scratch-").at(0).name).is_ok());
+    node->get_disk().set_unreadable_file(list_files(*node, "journal-").back().name);
+  }
   for (int attempt = 0; attempt < 3; ++attempt) {
     EXPECT_EQ(get_error(ReadEventsRequest{"m", 1}).get_code(), StatusCode::kUnavailable);
   }
-  node.get_disk().set_unreadable_file({});
+  for (SimulatedNode* node : nodes) {
+    node->get_disk().set_unreadable_file({});
+  }
   end_match();
   EXPECT_EQ(find_holders().size(), 2U);
   expect_complete_archive();

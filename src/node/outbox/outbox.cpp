@@ -262,6 +262,9 @@ void Outbox::send_batch() {
                                 ? handle_receipt(*entry, (*receipts)[index])
                                 : finish_step(*entry, versions.size() == 1 ? retry_delay : 0s);
                           }
+                          if (receipts.is_ok()) {
+                            handle_recovery_time(receipts->front().recovery_time);
+                          }
                           is_reporting_ = false;
                           schedule_batch();
                         });
@@ -517,6 +520,14 @@ void Outbox::mark_confirmed(Entry& entry) {
   unconfirmed_.erase(entry.get_incarnation());
   if (pending_.erase(entry.get_incarnation()) > 0) {
     last_upload_time_ = context_.get_now();
+  }
+}
+
+// The operator waits for a pass that has started in recovery mode.
+void Outbox::handle_recovery_time(WallTime time) {
+  if (std::exchange(recovery_time_, time) != time && time != WallTime() && pass_start_time_) {
+    start_pass();
+    repeat_all_reports();
   }
 }
 

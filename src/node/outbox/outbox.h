@@ -87,6 +87,7 @@ class Outbox {
 
   void mark_confirmed(Entry& entry);
   void mark_newest(const Entry& entry);
+  void handle_recovery_time(WallTime time);
   void start_pass();
   // Tells the store whenever it has confirmed every entry since `pass_start_time_`.
   void poll_pass();
