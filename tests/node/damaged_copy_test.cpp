@@ -216,6 +216,36 @@ TEST_F(CorruptOnlyCopyTest, IsRebuiltWithoutItsHeader) {
   expect_final_acknowledgement();
 }
 
+TEST_F(CorruptOnlyCopyTest, RebuildIsRepeatedAfterAReadErrorInTheJournal) {
+  block_uploads();
+  holder.restart();
+  cluster->run_for(1s);
+  MemoryFileSystem& disk = holder.get_disk();
+  disk.set_unreadable_file(make_segment_name(1));
+  disk.corrupt_byte(get_name(holder), kHeaderOffset);
+  cluster->get_store().set_interceptor({});
+  cluster->run_for(10s);
+  ASSERT_FALSE(has_complete_result("m"));
+  disk.set_unreadable_file({});
+  cluster->run_for(30s);
+  expect_complete_archive();
+}
+
+TEST_F(CorruptOnlyCopyTest, RequestsAndRetriesDoNotScanTheJournalAgain) {
+  remove_segments();
+  holder.restart();
+  cluster->run_for(5s);
+  holder.kill();
+  delete_record();
+  restart_with_corruption(kHeaderOffset);
+  const std::string name = list_files(holder, "journal-").at(0).name;
+  const std::uint64_t expected_byte_count = holder.get_disk().get_read_byte_count(name);
+  ASSERT_GT(expected_byte_count, 0U);
+  EXPECT_FALSE(get_error(GetResultRequest{"m"}).is_ok());
+  cluster->run_for(20s);
+  EXPECT_EQ(holder.get_disk().get_read_byte_count(name), expected_byte_count);
+}
+
 TEST_F(CorruptOnlyCopyTest, IsRebuiltByALaterStartIfTheDiskIsFull) {
   holder.set_conditions({.is_disk_full = true});
   restart_with_corruption(kPageOffset);

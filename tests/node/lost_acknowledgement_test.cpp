@@ -140,6 +140,15 @@ class ExpiredAcknowledgementTest : public ResultTest {
     const auto result = call<MatchResult>(GetResultRequest{"m", match.incarnation});
     EXPECT_EQ(result.phase, MatchPhase::kEnded);
     EXPECT_FALSE(result.may_lack_events);
+    for (std::size_t count = 0; count < live_events.size();) {
+      const auto page = call<EventPage>(ReadEventsRequest{
+          .match_id = "m", .first_sequence = count + 1, .incarnation = match.incarnation});
+      ASSERT_FALSE(page.events.empty());
+      for (const SavedEvent& saved : page.events) {
+        ASSERT_TRUE(count >= live_events.size() || saved.event == live_events[count]);
+        ++count;
+      }
+    }
   }
 
   void restore_backup() {
@@ -181,6 +190,7 @@ TEST_F(ExpiredAcknowledgementTest, LaterMatchIsServedIfTheEarlierHoldersReturnLa
   for (const ReplicaEndpoint& member : earlier_members) {
     get_node(member).set_conditions({.is_partitioned = true});
   }
+  live_events.clear();
   match = call<MatchStatus>(CreateMatchRequest{make_test_spec("m")}, node_index).summary;
   call<AppliedTick>(EndMatchRequest{"m"}, node_index);
   cluster->run_for(1s);

@@ -41,9 +41,8 @@ TEST_F(LostRecordTest, MatchEndsWhileTheRemovalOfAStandbyIsPending) {
   EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
 }
 
-TEST_F(LostRecordTest, NoNodeDeniesThatTheMatchExistsAfterTheNextReport) {
+TEST_F(LostRecordTest, NoNodeDeniesThatTheMatchExists) {
   delete_record();
-  cluster->run_for(4s);
   for (int index = 0; index < cluster->get_node_count(); ++index) {
     call<AppliedTick>(SendCommandRequest{"m", "emit"}, index);
     EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, index).summary.phase, MatchPhase::kRunning);

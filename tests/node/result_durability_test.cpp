@@ -186,6 +186,8 @@ TEST_F(ResultDurabilityTest, CopyOfAReplacedPrimaryIsNeverTheResult) {
   EXPECT_TRUE(result.may_lack_events);
   EXPECT_FALSE(result.is_over);
   EXPECT_EQ(result.last_tick, result.saved_tick);
+  EXPECT_THAT(get_error(GetResultRequest{"m"}),
+              is_error(StatusCode::kUnavailable, "complete copy"));
 }
 
 // The cluster has been running for a while, and its nodes retain files for a minute.

@@ -42,7 +42,7 @@ TEST(ResultFaultsTest, StandbyThatIsLostDoesNotJustifyADeletion) {
 TEST(ResultFaultsTest, MatchThatEndsAfterARestoreHasAReadableResult) {
   Scenario scenario = read_scenario("journal/open-faults/end_after_restore");
   scenario.seed = 14397;  // About 3% of the seeds reuse the record's revision.
-  EXPECT_THAT(find_failures(scenario, "has reported a complete copy", 50), IsEmpty());
+  EXPECT_THAT(find_failures(scenario, "the result of", 50), IsEmpty());
 }
 
 TEST(ResultFaultsTest, MatchThatEndsDuringARestoreIsNotReportedAsAborted) {
@@ -58,9 +58,8 @@ TEST(ResultFaultsTest, DeposedPrimaryDoesNotResumeAfterARestore) {
 }
 
 TEST(ResultFaultsTest, ResultIsServedAfterThreeTakeoversAtTheLastTick) {
-  EXPECT_THAT(
-      find_failures(read_scenario("journal/open-faults/sweep_330831"), "a complete copy", 1),
-      IsEmpty());
+  EXPECT_THAT(find_failures(read_scenario("journal/open-faults/sweep_330831"), "the result of", 1),
+              IsEmpty());
 }
 
 TEST(ResultFaultsTest, EndOutlivesTheLossOfItsRecord) {
