@@ -266,6 +266,7 @@ void VoterTable::sweep_entries() {
       entry.voter->stop(context_.get_now());
     } else {
       entry.voter->set_draining(!accepts_witnesses());
+      entry.voter->announce_link_if_removed();
     }
     publish_entry(id, entry);
     if (is_expired && entry.voter.use_count() <= 1 && entry.report_callbacks.empty()) {

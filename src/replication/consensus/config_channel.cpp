@@ -90,7 +90,7 @@ void ConfigChannel::propose(MatchConfig proposal, TimePoint now) {
   for (const VoterEndpoint& voter : proposal.list_voters()) {
     proposal.first_revisions.try_emplace(voter.id, revision_ + 1);
   }
-  proposal.linked_revision = monitor_.get_linked_revision();
+  proposal.linked_revision = std::min(voter_.get_linked_revision(), revision_);
   proposal.attempt_id = host_.get_entropy().draw_id();
   if (is_current()) {
     proposer_.emplace(voter_, monitor_, host_.get_entropy(), proposal, now);

@@ -34,7 +34,7 @@ class ConfigChannel {
     return is_current() && monitor_.is_confirmed_since(time);
   }
   // True if rule O2 allows the proposal of `ended`.
-  [[nodiscard]] bool is_linked() const { return monitor_.get_linked_revision() >= revision_; }
+  [[nodiscard]] bool is_linked() const { return voter_.get_linked_revision() >= revision_; }
 
   // Requires that no proposal is pending. Sets the attempt id and the fields about voters, and may
   // remove witnesses. Another proposer can complete a rejected proposal, so it stays pending until

@@ -33,6 +33,7 @@ void Voter::handle_message(const WorkerEndpoint& sender, const VoterMessage& mes
   if (message.config) {
     store_if_newer(*message.config, message.revision, now);
   }
+  raise_linked_revision(message.linked_revision);
   if (is_request(message.body)) {
     answer_request({message.sender, {.id = sender.id, .peer_address = sender.peer_address}},
                    message, now);
@@ -103,6 +104,11 @@ void Voter::store_if_newer(const MatchConfig& config, Revision revision, TimePoi
     dismissal_time_ = now + kDismissalTimeout;
   }
   record_ = {config, revision};
+  if (const auto first = config.first_revisions.find(id_); first != config.first_revisions.end()) {
+    first_listed_revision_ = first->second;
+    last_listed_revision_ = revision;
+  }
+  raise_linked_revision(config.linked_revision);
   promised_ballot_ = accepted_ballot_ = {};
   accepted_value_.reset();
   host_.store_record(*this);
@@ -111,7 +117,28 @@ void Voter::store_if_newer(const MatchConfig& config, Revision revision, TimePoi
 void Voter::set_durable_revision(Revision revision, TimePoint now) {
   durable_revision_ = std::max(durable_revision_, revision);
   set_publishable_revision(revision);
+  raise_linked_revision(linked_revision_);
+  announce_link_if_removed();
   notify_listener(nullptr, now);
+}
+
+void Voter::raise_linked_revision(Revision revision) {
+  linked_revision_ = std::max(linked_revision_, revision);
+  if (last_listed_revision_ > 0 && first_listed_revision_ <= linked_revision_) {
+    linked_revision_ =
+        std::max(linked_revision_, std::min(durable_revision_, last_listed_revision_ + 1));
+  }
+}
+
+// The answer to a query can raise the linked revision to where this voter continues the chain.
+void Voter::announce_link_if_removed() {
+  if (last_listed_revision_ == 0 || is_listed() || is_stopped_ || record_.config.is_final()) {
+    return;
+  }
+  send(record_.config.primary, VoterQuery{}, record_.revision);
+  for (const ReplicaEndpoint& standby : record_.config.standbys) {
+    send(standby, VoterQuery{}, record_.revision);
+  }
 }
 
 void Voter::stop(TimePoint now) {
@@ -129,7 +156,8 @@ void Voter::send(const VoterEndpoint& destination, VoterMessageBody body, Revisi
        .receiver = destination.id,
        .revision = record_.revision,
        .config = known_revision < record_.revision ? std::optional(record_.config) : std::nullopt,
-       .body = std::move(body)});
+       .body = std::move(body),
+       .linked_revision = linked_revision_});
 }
 
 VoterStatus Voter::get_status(TimePoint now) const {

@@ -59,6 +59,9 @@ class Voter {
   void adopt_published_record(const MatchRecord& record, TimePoint now);
   // Answers VoterHost::store_record.
   void set_durable_revision(Revision revision, TimePoint now);
+  // If the voter has been removed, passes its linked revision to the replicas, which no longer
+  // query it. Call it periodically, since the messages may be lost.
+  void announce_link_if_removed();
   // Asks the primary to replace this witness.
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   // Freezes the record for outcome recovery: the replica is discarded, and requests get VoterGone.
@@ -86,6 +89,9 @@ class Voter {
   // The newest decided record that the voter knows. See is_publishable.
   [[nodiscard]] const MatchRecord& get_record() const { return record_; }
   [[nodiscard]] Revision get_durable_revision() const { return durable_revision_; }
+  // Rule O2: each earlier revision has a voter with a later record on disk. Every message carries
+  // it, so that it outlives those voters. It may exceed the revision of this voter's record.
+  [[nodiscard]] Revision get_linked_revision() const { return linked_revision_; }
   [[nodiscard]] Ballot get_promised_ballot() const { return promised_ballot_; }
   [[nodiscard]] bool has_accepted_value() const { return accepted_value_.has_value(); }
   [[nodiscard]] VoterStatus get_status(TimePoint now) const;
@@ -103,6 +109,7 @@ class Voter {
 
  private:
   void answer_request(const VoterEndpoint& sender, const VoterMessage& request, TimePoint now);
+  void raise_linked_revision(Revision revision);
   void notify_listener(const VoterMessage* message, TimePoint now);
 
   std::string match_id_;
@@ -113,6 +120,10 @@ class Voter {
 
   MatchRecord record_;
   Revision durable_revision_ = 0;
+  Revision linked_revision_ = 0;
+  // The voter is known to be listed in the records from the first to the last of these.
+  Revision first_listed_revision_ = 0;
+  Revision last_listed_revision_ = 0;
   Revision publishable_revision_ = 0;  // As another voter has reported.
   // For the record after `record_`.
   Ballot promised_ballot_;

@@ -95,8 +95,9 @@ struct VoterMessage {
   // That record, if the receiver may lack it. The receiver adopts it as decided.
   std::optional<MatchConfig> config;
   VoterMessageBody body;
+  Revision linked_revision = 0;  // See Voter::get_linked_revision.
 
-  TICKWIRE_FIELDS(incarnation, sender, receiver, revision, config, body)
+  TICKWIRE_FIELDS(incarnation, sender, receiver, revision, config, body, linked_revision)
 };
 
 [[nodiscard]] Bytes encode_voter_message(const VoterMessage& message);

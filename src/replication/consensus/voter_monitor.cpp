@@ -20,7 +20,6 @@ std::uint64_t to_sequence(TimePoint time) {
 void VoterMonitor::handle_record(TimePoint now) {
   const MatchConfig& config = voter_.get_record().config;
   record_time_ = now;
-  linked_revision_ = std::max(linked_revision_, config.linked_revision);
   std::erase_if(removed_voters_, [&](const RemovedVoter& voter) { return now >= voter.end_time; });
   std::erase_if(peers_, [&](const Peer& peer) {
     const bool is_removed = config.find_voter(peer.endpoint.id) == nullptr;
@@ -53,6 +52,7 @@ void VoterMonitor::handle_message(const VoterMessage& message, TimePoint now) {
       continue;
     }
     peer.known_revision = std::max(peer.known_revision, message.revision);
+    peer.linked_revision = std::max(peer.linked_revision, message.linked_revision);
     if (is_gone) {
       peer.is_gone = peer.is_proven_gone = true;
     } else if (const auto* const status = std::get_if<VoterStatus>(&message.body)) {
@@ -113,7 +113,6 @@ bool VoterMonitor::complete_read(TimePoint now) {
 }
 
 void VoterMonitor::update(TimePoint now) {
-  advance_linked_revision();
   complete_read(now);
   if (read_ && now >= read_->end_time) {
     read_.reset();
@@ -124,24 +123,6 @@ void VoterMonitor::update(TimePoint now) {
       if (peer.query_time < read_->start_time) {
         send_query(peer, /*is_releasing=*/false, now);
       }
-    }
-  }
-}
-
-// Rule O2. A voter is listed in every record from its first to the newest.
-void VoterMonitor::advance_linked_revision() {
-  const MatchRecord& record = voter_.get_record();
-  const auto link = [&](VoterId id, Revision durable_revision) {
-    const auto first = record.config.first_revisions.find(id);
-    if (first != record.config.first_revisions.end() && first->second <= linked_revision_) {
-      linked_revision_ = std::max(linked_revision_, std::min(durable_revision, record.revision));
-    }
-  };
-  for (Revision previous = 0; linked_revision_ < record.revision && linked_revision_ > previous;) {
-    previous = linked_revision_;
-    link(voter_.get_id(), voter_.get_durable_revision());
-    for (const Peer& peer : peers_) {
-      link(peer.endpoint.id, peer.status ? peer.status->durable_revision : 0);
     }
   }
 }
@@ -184,17 +165,17 @@ TimePoint VoterMonitor::get_periodic_query_time(const Peer& peer) const {
     const bool has_all_voters = record.config.count_voters() == kMaxVoterCount;
     time = peer.send_time + (has_all_voters ? kMonitoringInterval : failure_timeout_ / 4);
   }
-  if (peer.status->durable_revision < record.revision) {
+  if (std::min(peer.status->durable_revision, peer.linked_revision) < record.revision) {
     time = std::min(time, peer.send_time + std::clamp(peer.send_time - record_time_,
                                                       kMinRetryInterval, kMonitoringInterval));
   }
   return time;
 }
 
-// Rule L5.
+// Rule L5. A removed voter may also be the only one that links its last record to the next.
 void VoterMonitor::dismiss_removed_voters(TimePoint now) {
   if (removed_voters_.empty() || std::ranges::any_of(peers_, [&](const Peer& peer) {
-        return peer.known_revision < voter_.get_record().revision;
+        return std::min(peer.known_revision, peer.linked_revision) < voter_.get_record().revision;
       })) {
     return;
   }

@@ -15,6 +15,7 @@ class VoterMonitor {
   struct Peer {
     VoterEndpoint endpoint;
     Revision known_revision = 0;
+    Revision linked_revision = 0;
     bool is_gone = false;                    // A hint, which no quorum depends on.
     bool is_proven_gone = false;             // See rule P7.
     TimePoint send_time = TimePoint::min();  // Of the last query.
@@ -69,7 +70,6 @@ class VoterMonitor {
   [[nodiscard]] const Peer* find_peer(VoterId id) const;
   // kOverdue means only that the last query has not been answered yet.
   [[nodiscard]] PeerLiveness get_liveness(VoterId id, TimePoint now) const;
-  [[nodiscard]] Revision get_linked_revision() const { return linked_revision_; }
   // When the last read was completed, and the round trip of the answer that completed it.
   [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_; }
@@ -94,7 +94,6 @@ class VoterMonitor {
   void handle_status(Peer& peer, const VoterStatus& status, Revision revision, TimePoint now);
   // Returns whether it has completed the running read.
   bool complete_read(TimePoint now);
-  void advance_linked_revision();
   void send_query(Peer& peer, bool is_releasing, TimePoint now);
   [[nodiscard]] TimePoint get_periodic_query_time(const Peer& peer) const;
   void dismiss_removed_voters(TimePoint now);
@@ -104,7 +103,6 @@ class VoterMonitor {
   std::vector<Peer> peers_;
   std::vector<RemovedVoter> removed_voters_;
   TimePoint record_time_;  // When the newest record was adopted.
-  Revision linked_revision_ = 0;
   std::optional<Read> read_;
   TimePoint answer_time_ = TimePoint::min();
   Duration round_trip_{};
