@@ -1,5 +1,6 @@
 // What becomes of a result after several faults at once, at the limits of the failure model.
 #include "node/result_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -65,6 +66,24 @@ TEST_F(ResultLimitTest, AcknowledgedCommandOutlivesAPowerLossOfTheCluster) {
   cluster->run_for(30s);
   const auto result = call<MatchResult>(GetResultRequest{"m"});
   EXPECT_GE(result.last_tick, tick);
+}
+
+using PowerLossKnownIssueTest = ResultLimitTest;
+
+TEST_F(PowerLossKnownIssueTest, AcknowledgedInputOutlivesAPowerLossOfTheCluster) {
+  play_match();
+  SimulatedClient& player = join_match({"m", "player"});
+  player.set_input_source([] { return Input(); });
+  cluster->run_for(1s);
+  const Client& client = player.get_client();
+  const InputSequence sequence = client.get_acknowledged_sequence();
+  const Tick tick_before_input = client.get_view().get_tick();
+  ASSERT_TRUE(
+      cluster->run_until([&] { return client.get_acknowledged_sequence() > sequence; }, 1s));
+  restart_cluster_after_power_loss();
+  cluster->run_for(30s);
+  const MatchResult result = expect_complete_archive();
+  expect_known_failure([&] { EXPECT_GT(result.last_tick, tick_before_input); });
 }
 
 TEST_F(ResultLimitTest, MatchOutlivesTheLossOfTheStore) {

@@ -7,6 +7,7 @@
 #include "runtime/http/api_router.h"
 #include "runtime/http/connection_table.h"
 #include "runtime/network/udp_socket.h"
+#include "support/known_failure.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {
@@ -375,18 +376,31 @@ TEST_F(ApiTest, SlowConnectionsDisplaceNeitherNewNorAuthenticatedOnes) {
   EXPECT_THAT(receive_text(idle), HasSubstr("200 OK"));
 }
 
-TEST_F(ApiTest, ConnectionSurvivesAFloodBeforeItsFirstRequest) {
+// Returns the response to a request on a connection from `backend_address` that was idle while
+// 127.0.0.1 filled the table of waiting connections.
+std::string request_after_flood(const Address& server_address, std::string_view backend_address) {
   raise_descriptor_limit();
-  const FileDescriptor backend = open_connection(server->get_address(), "", "127.0.0.2:0");
+  const FileDescriptor backend = open_connection(server_address, "", backend_address);
   const std::string request = "GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n";
   std::deque<FileDescriptor> flood;
-  while (flood.size() <= ConnectionTable::kMaxWaitingCount) {
-    flood.push_back(open_connection(server->get_address(), request));
-    ASSERT_THAT(receive_text(flood.back()), HasSubstr("200 OK"));
+  while (flood.size() <= ConnectionTable::kMaxWaitingCount && !testing::Test::HasFailure()) {
+    flood.push_back(open_connection(server_address, request));
+    EXPECT_THAT(receive_text(flood.back()), HasSubstr("200 OK"));
   }
 
   ::send(backend.get(), request.data(), request.size(), MSG_NOSIGNAL);
-  EXPECT_THAT(receive_text(backend), HasSubstr("200 OK"));
+  return receive_text(backend);
+}
+
+TEST_F(ApiTest, ConnectionSurvivesAFloodBeforeItsFirstRequest) {
+  EXPECT_THAT(request_after_flood(server->get_address(), "127.0.0.2:0"), HasSubstr("200 OK"));
+}
+
+using ApiKnownIssueTest = ApiTest;
+
+TEST_F(ApiKnownIssueTest, ConnectionSurvivesAFloodFromItsOwnAddress) {
+  const std::string response = request_after_flood(server->get_address(), "127.0.0.1:0");
+  expect_known_failure([&] { EXPECT_THAT(response, HasSubstr("200 OK")); });
 }
 
 }  // namespace
