@@ -17,4 +17,3 @@
 | `FleetPlacementTest.StandbysAreFoundAfterTheLossOfMostWorkers`, `.FailoverFindsAStandbyAfterEveryOtherWorkerHasRestarted` | **Now expected to fail** with the same trigger | The trigger also takes the witnesses, so the match loses its quorum. Both passed with etcd. | `LostQuorumKnownIssue/MassFailureTest.*`; `WitnessesSurvive/MassFailureTest.*` keeps the witnesses running, with the same limits. |
 | `PlacementTest.CreationCostsOneReadAndOneWrite` | **Weaker, and still fails** | The limit of 120 requests for 50 creations now omits background reports, and holds (111). The reports have their own limit of 70, and exceed it (150). | |
 | `PlacementTest.CreateNamesTheBuildThatNoNodeRuns` | Changed | Expects `invalid_argument`, which invites no retry. | |
-| `ThrottledPeerKnownIssueTest.HealthyPrimaryDoesNotHandOverToItsSlowStandby` | Now passing | Not analysed; one seed. | The same name in `ThrottledPeerTest` |

@@ -10,6 +10,7 @@ constexpr Duration kWindowTime = 500ms;
 // One acknowledgement triggers the retransmission of at most this many bytes, or two frames. A
 // longer burst overflows the path's queues and, if reordered, the peer link's replay window.
 constexpr std::size_t kMinRepairBurstBytes = std::size_t{64} << 10;
+constexpr std::size_t kMinLargeFrameBytes = 8 * kBulkSliceBytes;
 // Covers the other tasks that a standby's worker may run before it reads its socket.
 constexpr Duration kAckDelayAllowance = 3ms;
 constexpr int kMaxBackoffExponent = 4;
@@ -322,8 +323,19 @@ void Follower::repeat_ranges(std::span<const LogRange> ranges, TimePoint now) {
       index += pending.offset + pending.size <= end && index < pending_count ? 1 : 0;
     }
   }
-  for (index = pending_count; index < pending_repairs_.size(); ++index) {
-    send_range(pending_repairs_[index].range, {}, index + 1 == pending_repairs_.size(), now);
+  // A large frame is complete only with its last slice, so each lost repair costs a round trip. A
+  // link that lacks bandwidth loses a larger share of the bytes, and gets one copy.
+  std::size_t missing_bytes = 0;
+  for (const LogRange& range : ranges) {
+    missing_bytes += range.size;
+  }
+  const bool is_loss_sparse = state_->log.get_mean_frame_bytes() > kMinLargeFrameBytes &&
+                              4 * missing_bytes <= sent_offset_ - *acknowledged_offset_;
+  for (int copy_count = is_loss_sparse ? 2 : 1; copy_count > 0; --copy_count) {
+    for (index = pending_count; index < pending_repairs_.size(); ++index) {
+      send_range(pending_repairs_[index].range, {},
+                 copy_count == 1 && index + 1 == pending_repairs_.size(), now);
+    }
   }
   std::ranges::sort(pending_repairs_, {},
                     [](const PendingRepair& repair) { return repair.range.offset; });

@@ -41,12 +41,15 @@ bool is_urgent(HandoverReason reason) {
 
 bool Handover::is_active() const {
   const MatchConfig* const proposal = state_.channel.get_proposal();
-  return successor_id_ != 0 || (proposal != nullptr && proposal->primary.id != state_.get_id());
+  return successor_id_ != 0 ||
+         (proposal != nullptr && (proposal->primary.id != state_.get_id() || awaits_decision_));
 }
 
 void Handover::update(TimePoint now) {
   const std::optional<HandoverReason> reason = update_reason(now);
   reason_since_ = !reason && !state_.is_leaving ? kNever : std::min(reason_since_, now);
+  awaits_decision_ = state_.channel.get_proposal() != nullptr && reason && is_urgent(*reason) &&
+                     has_live_replica_quorum();
   if (state_.channel.get_proposal() == nullptr) {
     if (successor_id_ == 0 && reason && now >= next_attempt_time_) {
       start(*reason, now);
@@ -155,11 +158,11 @@ bool Handover::poll_quorum(TimePoint now) {
 }
 
 // True if this primary and the standbys that acknowledge its frames are a quorum.
-bool Handover::is_quorum_responsive(TimePoint now) const {
+bool Handover::has_live_replica_quorum() const {
   return state_.channel.get_monitor().has_quorum(
       /*counts_self=*/true, [&](const VoterMonitor::Peer& peer) {
         const Follower* const follower = followers_.find(peer.endpoint.id);
-        return follower != nullptr && follower->is_responsive(now);
+        return follower != nullptr && !follower->is_lost();
       });
 }
 
@@ -189,18 +192,24 @@ bool Handover::poll_short_stall(const Follower& successor, TimePoint now) {
 void Handover::start(HandoverReason reason, TimePoint now) {
   is_requested_ = reason == request_.reason;
   is_deferrable_ = is_deferrable(reason, now);
-  Follower* const successor = select_successor(now);
+  Follower* successor = select_successor(now);
   if (successor == nullptr) {
     return;
   }
+  const ReplicaId successor_id = successor->get_id();
   // On a full link, the queries may pass only once the ticks have stopped.
   if (!(is_deferrable_ ? poll_short_stall(*successor, now)
-                       : poll_quorum(now) || (is_urgent(reason) && is_quorum_responsive(now)))) {
+                       : poll_quorum(now) || (is_urgent(reason) && has_live_replica_quorum()))) {
     return;
+  }
+  if (reason == HandoverReason::kSlowMachine) {
+    // A seed would keep the link full, and the successor cannot use this primary's spares.
+    followers_.remove_spares([](const Follower& /*spare*/) { return true; }, now);
+    successor = followers_.find(successor_id);
   }
   reason_ = reason;
   start_time_ = now;
-  successor_id_ = successor->get_id();
+  successor_id_ = successor_id;
   // New frames would keep a full link full. So an urgent handover waits until the standbys would
   // have taken over if the last frames cannot reach them.
   is_urgent_ = is_urgent(reason) || probed_since_;

@@ -33,7 +33,7 @@ class Handover {
   }
   [[nodiscard]] bool is_deferrable(HandoverReason reason, TimePoint now) const;
   [[nodiscard]] bool poll_quorum(TimePoint now);
-  [[nodiscard]] bool is_quorum_responsive(TimePoint now) const;
+  [[nodiscard]] bool has_live_replica_quorum() const;
   [[nodiscard]] bool poll_short_stall(const Follower& successor, TimePoint now);
   void start(HandoverReason reason, TimePoint now);
   void propose_when_caught_up(TimePoint now);
@@ -45,6 +45,8 @@ class Handover {
   TimePoint first_tick_time_;  // Of this primary.
   TimePoint catch_up_time_;  // When it had released the missed ticks, or had tried for kMaxLag.
   bool has_caught_up_ = false;
+  // An urgent handover waits for an earlier proposal, whose messages the frames may displace.
+  bool awaits_decision_ = false;
   std::optional<TimePoint> probed_since_;
   TimePoint reason_since_ = kNever;
   TimePoint start_time_;  // This and the next three are set at the start of a handover.

@@ -85,8 +85,9 @@ TEST(SlowMachineKnownIssueTest, PlayResumesIfAThrottledPrimarysPeersLoseDatagram
   expect_known_scenario_failure(read_open_fault("sweep_9015182"), kLateResume);
 }
 
-TEST(SlowMachineKnownIssueTest, LargeFramesCrossALongAndLossyPath) {
-  expect_known_scenario_failure(read_open_fault("large_frames_on_lossy_path"), kLateResume);
+TEST(LossyPathTest, LargeFramesCrossALongAndLossyPath) {
+  EXPECT_THAT(find_failures(read_open_fault("large_frames_on_lossy_path"), kLateResume, 3),
+              testing::IsEmpty());
 }
 
 TEST(SlowMachineKnownIssueTest, SlowOnlyStandbyIsReplaced) {

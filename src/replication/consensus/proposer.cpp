@@ -93,6 +93,8 @@ void Proposer::start_backoff(TimePoint now) {
 
 void Proposer::send_requests(TimePoint now) {
   send_time_ = monitor_.get_retry_time(phase_start_time_, now, /*is_urgent=*/true);
+  // A fixed interval can stay in phase with the ticks, whose frames may have just filled the link.
+  send_time_ -= Duration(entropy_.draw_id() % ((send_time_ - now) / 3).count());
   const VoterMessageBody request = phase_ == Phase::kPrepare
                                        ? VoterMessageBody(PrepareRequest{ballot_})
                                        : AcceptRequest{ballot_, value_};
