@@ -11,7 +11,7 @@ namespace tickwire {
 
 // Every control plane answers it, through its KeyMonitor.
 struct PingNodeRequest {
-  static constexpr RpcMethod kMethod = RpcMethod{61};
+  static constexpr RpcMethod kMethod = RpcMethod::kPingNode;
   using Response = std::monostate;
 };
 

@@ -12,7 +12,7 @@ constexpr Duration kAnnouncementTimeout = 300ms;
 
 // Both directions carry an encoded NodeRecord. Nodes of different releases exchange this.
 struct ExchangeRecordsRequest {
-  static constexpr RpcMethod kMethod = RpcMethod{60};
+  static constexpr RpcMethod kMethod = RpcMethod::kExchangeRecords;
   using Response = Bytes;
   Bytes record;
   TICKWIRE_FIELDS(record)

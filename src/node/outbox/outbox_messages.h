@@ -13,7 +13,7 @@ inline constexpr std::size_t kMaxHistoryBatchBytes = 32768;
 // To a match's primary. `holder` is a control plane whose outbox has a file of the match. The
 // response is true if the worker has the replica.
 struct OfferHistoryRequest {
-  static constexpr RpcMethod kMethod = RpcMethod{110};
+  static constexpr RpcMethod kMethod = RpcMethod::kOfferHistory;
   using Response = bool;
 
   ReplicaId replica_id = 0;
@@ -24,7 +24,7 @@ struct OfferHistoryRequest {
 // To the holder of an OfferHistoryRequest. The response is from EventLog::save, and has no value
 // unless a file is known to have the match's event `first`.
 struct ReadArchivedHistoryRequest {
-  static constexpr RpcMethod kMethod = RpcMethod{111};
+  static constexpr RpcMethod kMethod = RpcMethod::kReadArchivedHistory;
   using Response = std::optional<Bytes>;
 
   std::string match_id;

@@ -13,7 +13,7 @@ constexpr std::size_t kMaxCandidateCount = 1024 + 2;
 
 // Asks whether `spec` would have `spec_hash` if it stated other defaults.
 struct CompareSpecRequest {
-  static constexpr RpcMethod kMethod = RpcMethod{100};
+  static constexpr RpcMethod kMethod = RpcMethod::kCompareSpec;
   using Response = bool;
   MatchSpec spec;
   std::uint64_t spec_hash = 0;
@@ -44,7 +44,9 @@ bool search_stated_defaults(const CompareSpecRequest& request, const GameDefinit
     std::size_t next_index = 0;  // Of the first parameter that its successors may change.
   };
   const std::size_t count = game.parameters.size();
-  std::vector<Candidate> candidates{{encode_stated_defaults(request.spec, game)}};
+  std::vector<Candidate> candidates;
+  candidates.reserve(kMaxCandidateCount);
+  candidates.push_back({encode_stated_defaults(request.spec, game)});
   candidates.front().stated_defaults.resize(count, '0');
   candidates.push_back({std::string(count, '1'), count});
   if (may_remove) {

@@ -23,46 +23,31 @@ struct ReplicaGoneMessage {
   TICKWIRE_FIELDS(gone, destination)
 };
 
-// The values are sent on the wire. Nodes of two releases share a store during an upgrade, so a call
-// whose format changes needs a value that no release has used: 0.2.0 has those up to 15, and 0.3.0
-// those up to 36.
+// The values are sent on the wire. Nodes of two releases can share a cluster, so a call whose
+// format changes needs a value above all that a release has used.
 enum class RpcMethod : std::uint8_t {
-  // This value and its format must never change: a node aborts the matches whose replicas do not
-  // answer the call.
-  kFindReplica = 3,
   kProbeLoad = 16,
-  kHostReplica,
-  kServeRequest,
-  kProbeMembers,
-  kGetHealth,
-  kDescribeCopy,
-  kFetchCopy = 23,
-  kReadCopyChunk,
-  kReadCopy,
-  kReportTraffic,
-  kIsListingCopies,
-  kOfferPrimary,
-  kProbeLatency,
-  kGetUnreadyReason,
-  kReadHistory,
-  kFindPrimary,
-  kAreEventsDurable,
-  kListExpectedKeys,
-  kReportChangedKeys,
-  kCheckCopyWithText = 37,
-  kReadIncarnationHistory,
-  kDescribeIncarnation,
-  kReadIncarnation,
-  kReportCrash,
-  kReadFinalLog,
-  kReadWallTime,
-  kFindMembers,
-  kHashSpec,
-  kGetStatus,
-  kVerifyCopy,
-  kListTransfers,
-  kRelayMessage,
-  kConfirmRecords,
+  kHostReplica = 17,
+  kServeRequest = 18,
+  kGetHealth = 20,
+  kReportTraffic = 26,
+  kOfferPrimary = 28,
+  kProbeLatency = 29,
+  kReadHistory = 31,
+  kReportCrash = 41,
+  kReadFinalLog = 42,
+  kRelayMessage = 49,
+  kExchangeRecords = 60,
+  kPingNode = 61,
+  kCreateWitness = 80,
+  kDescribeVoter = 81,
+  kReportVoter = 82,
+  kFindVoter = 83,
+  kFindMatch = 84,
+  kConfirmStall = 85,
+  kCompareSpec = 100,
+  kOfferHistory = 110,
+  kReadArchivedHistory = 111,
 };
 
 struct RpcRequestMessage {

@@ -13,7 +13,7 @@ inline constexpr Duration kProgressTimeout = 2s;
 
 // To a worker. The response is the id of the new witness, or 0 if the worker declines.
 struct CreateWitnessRequest {
-  static constexpr RpcMethod kMethod = RpcMethod{80};
+  static constexpr RpcMethod kMethod = RpcMethod::kCreateWitness;
   using Response = VoterId;
 
   std::string match_id;
@@ -38,7 +38,7 @@ struct VoterDescription {
 
 // To a worker. A live voter first adopts `record`.
 struct DescribeVoterRequest {
-  static constexpr RpcMethod kMethod = RpcMethod{81};
+  static constexpr RpcMethod kMethod = RpcMethod::kDescribeVoter;
   using Response = VoterDescription;
 
   VoterId voter_id = 0;
@@ -49,7 +49,7 @@ struct DescribeVoterRequest {
 // To a worker. Stops the voter and its replica permanently. The response is the voter's newest
 // record once that is on disk, or no value if the worker has no entry of the voter.
 struct ReportVoterRequest {
-  static constexpr RpcMethod kMethod = RpcMethod{82};
+  static constexpr RpcMethod kMethod = RpcMethod::kReportVoter;
   using Response = std::optional<PublishedRecord>;
 
   VoterId voter_id = 0;
@@ -58,7 +58,7 @@ struct ReportVoterRequest {
 
 // To a control plane. The response is the worker that has the voter or its journal entry.
 struct FindVoterRequest {
-  static constexpr RpcMethod kMethod = RpcMethod{83};
+  static constexpr RpcMethod kMethod = RpcMethod::kFindVoter;
   using Response = std::optional<Peer>;
 
   VoterId voter_id = 0;
@@ -69,7 +69,7 @@ using FindMatchResponse = std::optional<PublishedRecord>;
 
 // To a control plane.
 struct FindMatchRequest {
-  static constexpr RpcMethod kMethod = RpcMethod{84};
+  static constexpr RpcMethod kMethod = RpcMethod::kFindMatch;
   using Response = FindMatchResponse;
 
   std::string match_id;
@@ -80,7 +80,7 @@ struct FindMatchRequest {
 // To a control plane, which queries the voters. The response is false if they let the match make
 // progress, or know its outcome.
 struct ConfirmStallRequest {
-  static constexpr RpcMethod kMethod = RpcMethod{85};
+  static constexpr RpcMethod kMethod = RpcMethod::kConfirmStall;
   using Response = bool;
 
   PublishedRecord record;
