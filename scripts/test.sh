@@ -22,24 +22,33 @@ done
 has_stage() { [[ " ${stages[*]} " == *" $1 "* ]]; }
 print_step() { echo "[$SECONDS s] $*"; }
 
-# Sets `ctest_command` to the command that runs the tests of the preset $1.
-select_ctest_command() {
-  ctest_command=(ctest --test-dir "build/$1" --output-on-failure --no-tests=error)
+# Starts the tests of the preset $1 in the background, with the further arguments for ctest.
+declare -A test_pids
+start_tests() {
+  ctest --test-dir "build/$1" --output-on-failure --no-tests=error "${@:2}" >"build/$1/ctest.log" 2>&1 &
+  test_pids[$1]=$!
+}
+
+# Prints the results of the started tests of each preset, and exits if any test has failed.
+wait_for_tests() {
+  local preset exit_status=0
+  for preset in "${presets[@]}"; do
+    print_step "Waiting for the tests of $preset, whose progress is in build/$preset/ctest.log"
+    wait "${test_pids[$preset]}" || exit_status=$?
+    grep -v -E '^ +Start +[0-9]+: | Passed +[0-9.]+ sec$' "build/$preset/ctest.log"
+  done
+  ((exit_status == 0)) || exit "$exit_status"
 }
 
 install_packages "${BUILD_PACKAGES[@]}" "${TEST_PACKAGES[@]}"
 trap stop_background_jobs EXIT
 
 # A few simulations take minutes on one core each, so they overlap the later builds and the lint.
-declare -A test_pids
 for preset in "${presets[@]}"; do
   print_step "Building $preset"
   cmake --preset "$preset" --log-level=WARNING >/dev/null
   nice cmake --build --preset "$preset"
-  select_ctest_command "$preset"
-  "${ctest_command[@]}" --parallel "$(nproc)" --label-exclude end_to_end \
-    >"build/$preset/ctest.log" 2>&1 &
-  test_pids[$preset]=$!
+  start_tests "$preset" --parallel "$(nproc)" --label-exclude end_to_end
 done
 if has_stage lint; then
   print_step "Linting"
@@ -49,19 +58,15 @@ if has_stage arm64; then
   print_step "Running the arm64 test"
   nice scripts/test_arm64.sh
 fi
-for preset in "${presets[@]}"; do
-  print_step "Waiting for the tests of $preset, whose progress is in build/$preset/ctest.log"
-  exit_status=0
-  wait "${test_pids[$preset]}" || exit_status=$?
-  grep -v -E '^ +Start +[0-9]+: | Passed +[0-9.]+ sec$' "build/$preset/ctest.log"
-  ((exit_status == 0)) || exit "$exit_status"
-done
+wait_for_tests
 
-# The remaining tests run in real time, so nothing else runs beside them.
+# The remaining tests run in real time and mostly wait. They overlap only if each has spare cores.
+is_overlapping=$(($(nproc) >= 24))
+end_to_end_job_count=$((($(nproc) + 7) / 8))
 for preset in "${presets[@]}"; do
   print_step "Running the end-to-end tests of $preset"
-  select_ctest_command "$preset"
-  "${ctest_command[@]}" --parallel "$((($(nproc) + 7) / 8))" --label-regex end_to_end
+  start_tests "$preset" --parallel "$end_to_end_job_count" --label-regex end_to_end
+  ((is_overlapping)) || tail --pid "${test_pids[$preset]}" --follow /dev/null
 done
 for stage in client packaging viewer; do
   if has_stage "$stage"; then
@@ -70,4 +75,5 @@ for stage in client packaging viewer; do
     "scripts/test_$stage.sh"
   fi
 done
+wait_for_tests
 print_step "Passed: ${stages[*]}"
