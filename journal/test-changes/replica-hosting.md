@@ -14,7 +14,6 @@ No seed changed. "Weaker" marks a test that asserts less than before.
 | `AbortKnownIssueTest.MissingNodesNames*` | Still an expected failure; weaker | A voter's entry never reached its disk, so the match stays `unresolved`. It reads only the last event. |
 | `FailoverKnownIssueTest`, three store faults | Pass, as `FailoverWithoutStoreTest` | |
 | `FailoverTest.PromotionThatIsEightSecondsLate*`, `MatchThatCatchesUp*`, `CatchUpLead*`, `SpareOfADeadPrimary*` | Ported | Paused witnesses delay the decision, in place of a paused store. |
-| `FailoverTest.LoneStandbyLeads*` | Ported | The set-up repeats the creation, which lost store requests can now fail. |
 | `FailoverTest.StandbyWithOneFlippedBit*` | **Set-up timeout raised** | It waits for the first input frame, and then for the divergence for one standby batch (125 ms). The former 50 ms depended on the phase of that batch. |
 | `CrashDuringPartitionTest` | Weaker: one witness-only node added | Three voters do not survive the loss of two of four machines. |
 | `OneStandbyTest.StandbyThatWasListedWithoutNotification*` | Ported; weaker | The cut follows the decision. A cut between proposal and decision now leaves the match without a standby. |

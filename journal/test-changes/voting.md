@@ -12,7 +12,8 @@
 | `NoNodeDeniesThatTheMatchExists`, `MatchThatLosesItsNodesBeforeItsFirstTickIsAborted`, `MatchWithoutARecordIsNotDenied*` | **Weaker** | A1. The first waits for the next report, the second expects a free id, and the third uses recovery mode. |
 | `OneRequestPerMachineFindsEveryDeletedRecord` | **Weaker** | `PeriodicReportsRestoreEveryRow` allows 5 s in place of 3 s, and has no bound on requests. The outbox sent 655 in 3 s (simulated); the verifier's bound was 18. |
 | `WrongStoreTest` | Ported | The store id replaces the identity key. No cluster key is involved, so the key variants are one. The upgrade variant is `migrate`'s check of another cluster's directory. Files leave after the retention, not at the acknowledgement. |
-| `UpgradeTest`, `BackupWithoutIdentityTest`, `EveryDeletionOfACopyIsAnEventWithItsProof`, `LateWriteOfARestorationDoesNotCommit`, `CreationWhoseKeysAreDeletedBeforeItsAnswerIsNeverDenied` | Deleted | No identity keys, deletion proofs, claims or detection of restores (A1). |
+| `UpgradeTest`, `BackupWithoutIdentityTest`, `EveryDeletionOfACopyIsAnEventWithItsProof`, `LateWriteOfARestorationDoesNotCommit` | Deleted | No identity keys, deletion proofs, claims or detection of restores (A1). |
+| `CreationWhoseKeysAreDeletedBeforeItsAnswerIsNeverDenied` | Ported | `StoreLossTest.CreationWhoseRowIsDeletedBeforeItsAnswerIsNeverDenied` |
 | `StoreTroubleTest` | Ported | An alarm is a full store, and delays nothing. The tests of a late alarm report and of a proposal to a silent store are deleted. |
 | `ZonePartitionTest` and `ZoneFailoverTest` with two zones | **Changed layout** | They have a witness-only node. Six of them fail without it, as does the former known issue `MatchesWithoutClientsLeaveOneOfTwoZones`. |
 | Three `StalePhaseTest` partitions | Ported | The side that ends the match has a witness. |

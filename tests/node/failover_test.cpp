@@ -386,9 +386,7 @@ TEST_F(FailoverTest, LoneStandbyLeadsWithinASecondWhileStoreRequestsAreLost) {
         {.seed = seed, .cluster = {.node_count = 3}, .simulation = {.store_timeout_percent = 15}});
     MatchSpec spec = make_test_spec(kMatchId);
     spec.standby_count = 1;
-    for (int attempt = 1; !get_error(CreateMatchRequest{spec}).is_ok(); ++attempt) {
-      ASSERT_LT(attempt, 10) << seed;
-    }
+    ASSERT_TRUE(get_error(CreateMatchRequest{spec}).is_ok()) << seed;
     get_node(cluster->get_record(kMatchId).config.primary).kill();
     EXPECT_TRUE(cluster->run_until([&] { return count_events(kPrimaryChanged) > 0; }, 1s)) << seed;
   }

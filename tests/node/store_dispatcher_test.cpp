@@ -47,6 +47,18 @@ TEST_F(StoreDispatcherTest, EachResponseReachesItsCallbackOnce) {
   EXPECT_THAT(codes, testing::ElementsAre(StatusCode::kDataLoss, StatusCode::kOk));
 }
 
+TEST_F(StoreDispatcherTest, UrgentRequestsShareOneRateOfRepeats) {
+  constexpr int kRequestCount = 100;
+  EXPECT_CALL(io, submit_store_request).Times(kRequestCount + 9);
+  for (int count = 0; count < kRequestCount; ++count) {
+    dispatcher.submit</*kIsUrgent=*/true>(StoreGetState(), [](const auto& /*state*/) {});
+  }
+  while (scheduler.get_next_deadline() != kNever) {
+    scheduler.set_now(scheduler.get_next_deadline());
+    scheduler.run_next_timer();
+  }
+}
+
 TEST_F(StoreDispatcherTest, ResponseAfterTheTimeoutIsIgnored) {
   const std::uint64_t request_id = submit_request();
   ASSERT_EQ(scheduler.get_next_deadline(), TimePoint(kStoreResponseTimeout));

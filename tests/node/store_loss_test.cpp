@@ -119,6 +119,20 @@ TEST_F(StoreLossTest, UndeletableFileDoesNotReserveAPrunedId) {
   EXPECT_EQ(create_match("m").phase, MatchPhase::kRunning);
 }
 
+TEST_F(StoreLossTest, CreationWhoseRowIsDeletedBeforeItsAnswerIsNeverDenied) {
+  start_cluster();
+  // The repeat finds the row of an attempt whose primary is gone.
+  match = create_match("m");
+  get_node(match.primary).kill();
+  for (const ReplicaEndpoint& standby : match.standbys) {
+    get_node(standby).wipe_disk();
+  }
+  cluster->get_queue().post(cluster->get_time() + 100ms, [&] { get_store_data().clear(); });
+  EXPECT_EQ(
+      get_error(CreateMatchRequest{make_test_spec("m")}, find_uninvolved_node(match)).get_code(),
+      StatusCode::kUnavailable);
+}
+
 TEST_F(StoreLossTest, StandbyThatWasPausedDuringARestoreKeepsALaterAcknowledgement) {
   play_match();
   const Bytes backup = create_backup();

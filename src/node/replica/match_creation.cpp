@@ -12,7 +12,8 @@ using Outcome = HostReplicaResponse::Outcome;
 struct Registration {
   void submit_request() const {
     if (!owner.expired()) {
-      context.store.submit(request, std::bind_front(&Registration::handle_response, *this));
+      context.store.submit</*kIsUrgent=*/true>(
+          request, std::bind_front(&Registration::handle_response, *this));
     }
   }
 
@@ -101,8 +102,8 @@ void register_match_id(ServiceContext& context, const std::string& match_id,
         {}, [&context, callback = std::move(callback)] { callback({}, context.get_now()); });
     return;
   }
-  Registration{context, {match_id, record.revision, record.config}, std::move(owner),
-               std::move(callback)}
+  Registration{
+      context, {match_id, record.revision, record.config}, std::move(owner), std::move(callback)}
       .submit_request();
 }
 

@@ -215,6 +215,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
 
 void start_creation(ServiceContext& context, MatchLocator& locator, ReplicaPlacer& placer,
                     MatchSpec spec, OperationPointer operation, std::function<bool()> is_draining) {
+  operation->forbid_not_found();
   std::make_shared<Creation>(context, locator, placer, std::move(spec), std::move(operation),
                              std::move(is_draining))
       ->start_attempt();

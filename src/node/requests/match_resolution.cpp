@@ -49,7 +49,8 @@ class Resolution : public std::enable_shared_from_this<Resolution> {
     if (std::exchange(has_requested_row_, true)) {
       return;
     }
-    context_.store.submit(key_, std::bind_front(&Resolution::handle_row, shared_from_this()));
+    context_.store.submit</*kIsUrgent=*/true>(
+        key_, std::bind_front(&Resolution::handle_row, shared_from_this()));
     if (!waits_for_row_) {
       context_.scheduler.run_after(kRowTimeout, [self = shared_from_this()] {
         self->is_row_overdue_ = true;

@@ -44,6 +44,10 @@ void Operation::send_response(ControlResponse response) {
                    "an earlier attempt may still take effect; the last one was refused: {}",
                    response.status.get_message());
   }
+  if (is_not_found_forbidden_ && response.status.get_code() == StatusCode::kNotFound) {
+    response.status = make_error(StatusCode::kUnavailable, "the store has lost the match's row: {}",
+                                 response.status.get_message());
+  }
   if (respond_) {
     std::exchange(respond_, nullptr)(std::move(response));
   }

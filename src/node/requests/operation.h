@@ -24,6 +24,8 @@ class Operation : public std::enable_shared_from_this<Operation> {
   void schedule_retry(std::string cause, std::function<void()> start_attempt);
   // An attempt may have been applied, or may still be. No later error then claims the opposite.
   void record_possible_effect() { may_take_effect_ = true; }
+  // For a creation, which finds no match only if the store has just lost its row.
+  void forbid_not_found() { is_not_found_forbidden_ = true; }
   // Does nothing the second time.
   void send_response(ControlResponse response);
   // Schedules `start_attempt` if `response` is kUnavailable, which a backend would also retry.
@@ -44,6 +46,7 @@ class Operation : public std::enable_shared_from_this<Operation> {
   TimePoint deadline_;
   std::string timeout_cause_ = "neither the store nor a node of the match has answered";
   std::optional<ControlResponse> timeout_response_;
+  bool is_not_found_forbidden_ = false;
   bool may_take_effect_ = false;
 };
 
