@@ -14,7 +14,7 @@ assumptions of `docs/failure-model.md`. Tests of these files that are not listed
 | `AbortedResultOutlivesTheOnlyLongestCopy` | Ported | No listed position to edit. `AbortedResultOutlivesThePrimarysCopy` wipes the disk before the upload. |
 | `PrimaryThatEndsBeforeMinTickDoesNotClaimACompleteResult` | Deleted | It aborted a match by writing its record, and no replica obeys the store. `MergeCopiesTest.AbortedResultIsCompleteAtTheCompletePosition` covers the store's side. |
 | `MissingNodesOmitsMembersThatHavePassedTheirCopiesOn` | Ported | `MissingNodesOmitsMembersThatHaveBeenDrained`. |
-| `ServedRangeTest`, `ServedRangeAfterRestoreTest` | Ported; **weaker without `result_revision`** | Reads write nothing, so the backend names the revision that it has read, and an outdated one fails. Without it, the acknowledgement covers the newest revision, and only the outbox files keep the unread events (`ReturnedCopyIsKeptOnDisk*`). The first read after the restore is `unresolved`. |
+| `ServedRangeTest`, `ServedRangeAfterRestoreTest` | Ported; **weaker if the store was full** | An acknowledgement that would cover unread events gets `failed_precondition`, where the copy was orphaned. A full store cannot record the first read, so those cases pass `result_revision`. The first read after the restore is `unresolved`. |
 | `ServedRangeAlarmTest`, `ServedRangeKnownIssueTest` | Ported; now passing | `FullStoreResultTest`. Files outlive the acknowledgement, so it expects `not_found`. |
 | `ResultKnownIssueTest.{ConfirmedCreationOutlives*,AcknowledgedCommandOutlives*,MatchOutlivesTheLoss*,ResultOutlivesThreeDisks*}`, `EarlyStopKnownIssueTest` | Now passing | `ResultLimitTest` and `EarlyStopTest`, in `result_limit_test.cpp`. |
 | `IdStaysTakenIfAllKeysAreLostWhileItsHoldersAreDown`, `ResultIsNotDeniedAfterARestoreWhileItsHoldersAreDown` | Reclassified | A1: both hold in recovery mode, which the ports enable. |

@@ -9,6 +9,7 @@ namespace tickwire {
 namespace {
 
 constexpr std::size_t kPagesPerQuery = 4;
+constexpr unsigned kUnreadParts = kHasUnreadResult | kHasUnreadEvents;
 
 bool has_newer_record(const MatchReport& report, const MatchRow& row) {
   if (row.has_final_record()) {
@@ -203,6 +204,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
     const bool has_new_content = !before.has_content_of(after);
     if (has_new_content || before.result.has_copy != after.result.has_copy) {
       ++match.result_revision;
+      match.read_state |= has_new_content && match.read_state != 0 ? kUnreadParts : 0;
       set_acknowledged(match.is_acknowledged && !has_new_content);
       is_changed = true;
     }
@@ -228,6 +230,16 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
   return receipt;
 }
 
+void LockedMatch::record_read(const StoreRecordRead& request) {
+  StoredMatch& match = row_.match;
+  const unsigned read_state = request.result_revision == match.result_revision
+                                  ? kWasReadIncomplete | (match.read_state & ~request.read_parts)
+                                  : kWasReadIncomplete | kUnreadParts;
+  if (has_row_ && std::exchange(match.read_state, read_state) != read_state) {
+    save_row();
+  }
+}
+
 Status LockedMatch::acknowledge_result(const StoreAcknowledge& request) {
   const StoredMatch& match = row_.match;
   if (!has_row_ || match.is_acknowledged) {
@@ -241,6 +253,12 @@ Status LockedMatch::acknowledge_result(const StoreAcknowledge& request) {
     return make_error(StatusCode::kFailedPrecondition,
                       R"(the result of match "{}" has result_revision {}, not {}; read it again)",
                       match.match_id, match.result_revision, *request.result_revision);
+  }
+  if (!request.result_revision && (match.read_state & kUnreadParts) != 0) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      R"(the result of match "{}" has changed since it was read; read it and its )"
+                      "events again, or acknowledge result_revision {}",
+                      match.match_id, match.result_revision);
   }
   if (match.record.phase == MatchPhase::kEnded && !request.result_revision &&
       std::ranges::none_of(uploads_, &Upload::is_finished)) {
@@ -331,12 +349,13 @@ void LockedMatch::save_row() {
   const StoredMatch& match = row_.match;
   has_row_ = true;
   transaction_.execute(
-      R"(INSERT INTO tickwire_matches VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)
+      R"(INSERT INTO tickwire_matches VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)
          ON CONFLICT (match_id, ordinal) DO UPDATE SET revision = $4, phase = $5, record = $6,
-           result_revision = $7, is_complete = $8, acknowledgement_time = $9)",
+           result_revision = $7, is_complete = $8, acknowledgement_time = $9, read_state = $10)",
       match.match_id, row_.ordinal, match.record.incarnation, match.revision,
       to_string(match.is_unresolved ? MatchPhase::kUnresolved : match.record.phase),
-      serialize(match.record), match.result_revision, row_.is_complete, row_.acknowledgement_time);
+      serialize(match.record), match.result_revision, row_.is_complete, row_.acknowledgement_time,
+      match.read_state);
   if (match.is_acknowledged && row_.is_complete && !uploads_.empty()) {
     delete_uploads(transaction_, match.match_id, row_.ordinal);
     uploads_.clear();

@@ -20,10 +20,11 @@ template <class... Parameters>
 std::vector<MatchRow> select_match_rows(SqlTransaction& transaction, const std::string& clauses,
                                         const Parameters&... parameters) {
   std::vector<MatchRow> rows;
-  for (const auto& columns : transaction.execute<std::string, std::size_t, std::uint64_t,
-                                                 std::string, Bytes, std::uint64_t, bool, WallTime>(
+  for (const auto& columns :
+       transaction.execute<std::string, std::size_t, std::uint64_t, std::string, Bytes,
+                           std::uint64_t, bool, WallTime, unsigned>(
            "SELECT match_id, ordinal, revision, phase, record, result_revision, is_complete, "
-           "acknowledgement_time FROM tickwire_matches " +
+           "acknowledgement_time, read_state FROM tickwire_matches " +
                clauses,
            parameters...)) {
     MatchRow& row = rows.emplace_back();
@@ -31,7 +32,7 @@ std::vector<MatchRow> select_match_rows(SqlTransaction& transaction, const std::
     std::string phase;
     Bytes record;
     std::tie(match.match_id, row.ordinal, match.revision, phase, record, match.result_revision,
-             row.is_complete, row.acknowledgement_time) = columns;
+             row.is_complete, row.acknowledgement_time, match.read_state) = columns;
     match.owns_id = row.ordinal == 0;
     match.is_unresolved = phase == to_string(MatchPhase::kUnresolved);
     match.is_acknowledged = row.acknowledgement_time != WallTime();
@@ -58,6 +59,7 @@ class LockedMatch {
   // `pages` start at `first_event`, and belong to the only copy of `report`.
   MatchReceipt apply_report(const MatchReport& report, EventSequence first_event = 0,
                             std::span<const UploadPage> pages = {});
+  void record_read(const StoreRecordRead& request);
   Status acknowledge_result(const StoreAcknowledge& request);
 
  private:

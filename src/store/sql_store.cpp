@@ -194,6 +194,11 @@ class RequestHandler {
     return {std::move(page)};
   }
 
+  Response operator()(const StoreRecordRead& request) {
+    LockedMatch(transaction_, cluster_, request.match_id, request.incarnation).record_read(request);
+    return {std::monostate()};
+  }
+
   Response operator()(const StoreAcknowledge& request) {
     LockedMatch match(transaction_, cluster_, request.match_id, request.incarnation);
     TICKWIRE_RETURN_IF_ERROR(match.acknowledge_result(request));

@@ -63,6 +63,11 @@ struct StoreListNodes {
 
 // Matches.
 
+// The bits of StoredMatch::read_state. The last two require the first.
+inline constexpr unsigned kWasReadIncomplete = 1;  // A backend has read it with `may_lack_events`.
+inline constexpr unsigned kHasUnreadResult = 2;    // It has changed since the last such read.
+inline constexpr unsigned kHasUnreadEvents = 4;
+
 struct StoredMatch {
   std::string match_id;
   std::uint64_t revision = 0;  // Of `record`. If 0, only its incarnation and build are known.
@@ -71,6 +76,7 @@ struct StoredMatch {
   bool is_unresolved = false;  // See MatchActivity.
   bool is_acknowledged = false;
   std::uint64_t result_revision = 0;  // Increases when an upload changes the events or the result.
+  unsigned read_state = 0;
 };
 
 // Takes a chosen id for `record.incarnation`, unless it is taken. Returns the id's owner. In
@@ -199,11 +205,21 @@ struct StoreListStaleMatches {
   std::size_t limit = 100;
 };
 
+// Sets kWasReadIncomplete, and clears `read_parts` if `result_revision` is current.
+struct StoreRecordRead {
+  using Response = std::monostate;
+  std::string match_id;
+  Incarnation incarnation = 0;
+  std::uint64_t result_revision = 0;
+  unsigned read_parts = 0;  // kHasUnreadResult, kHasUnreadEvents or 0.
+};
+
 // Deletes the events of a complete result. Those of any other result stay, and an upload that adds
 // events or a final frame clears the acknowledgement. Returns the state afterwards, which has no
 // `match` for an unknown one. Returns kFailedPrecondition for another `result_revision`, or a match
 // without a final record unless `is_unresolved`, and kUnavailable for an ended match of which no
-// replica has reported yet, unless `result_revision` is given.
+// replica has reported yet, unless `result_revision` is given. Without that, an unread part in
+// `read_state` gives kFailedPrecondition too.
 struct StoreAcknowledge {
   using Response = MatchLookup;
   std::string match_id;
@@ -248,8 +264,8 @@ struct StoreSetRecoveryMode {
 using StoreRequest =
     std::variant<StoreHeartbeat, StoreDeregisterNode, StoreListNodes, StoreRegisterMatch,
                  StoreReportMatches, StoreUploadCopy, StoreFinishReconciliation, StoreGetMatch,
-                 StoreReadEvents, StoreListMatches, StoreListStaleMatches, StoreAcknowledge,
-                 StorePrune, StoreGetState, StoreSetRecoveryMode>;
+                 StoreReadEvents, StoreListMatches, StoreListStaleMatches, StoreRecordRead,
+                 StoreAcknowledge, StorePrune, StoreGetState, StoreSetRecoveryMode>;
 
 using StoreResponse =
     std::variant<std::monostate, StoredNodes, StoredMatch, std::vector<MatchReceipt>, MatchReceipt,

@@ -21,7 +21,8 @@ constexpr std::array kTables{
          match_id TEXT {0} NOT NULL, ordinal BIGINT NOT NULL, incarnation BIGINT NOT NULL,
          revision BIGINT NOT NULL, phase TEXT NOT NULL, record BYTEA NOT NULL,
          result_revision BIGINT NOT NULL, is_complete BIGINT NOT NULL,
-         acknowledgement_time BIGINT NOT NULL, PRIMARY KEY (match_id, ordinal)))",
+         acknowledgement_time BIGINT NOT NULL, read_state BIGINT NOT NULL DEFAULT 0,
+         PRIMARY KEY (match_id, ordinal)))",
     R"(CREATE INDEX tickwire_acknowledged_matches ON tickwire_matches (acknowledgement_time)
          WHERE acknowledgement_time > 0)",
     R"(CREATE TABLE tickwire_unfinished_matches (

@@ -102,6 +102,8 @@ TEST_F(AbortKnownIssueTest, MissingNodesNamesNoRunningNodeThatHasLostItsSeed) {
   EXPECT_EQ(read_page(live_events.size(), 0).events.at(0).event, live_events.back());
   const auto result = call<MatchResult>(GetResultRequest{"m"});
   EXPECT_EQ(result.missing_event_count, 0U);
+  // The spare's voter entry never reached its disk, so its node cannot report for it.
+  expect_known_failure([&] { EXPECT_EQ(result.phase, MatchPhase::kAborted); });
   expect_known_failure([&] { EXPECT_THAT(result.missing_nodes, testing::IsEmpty()); });
 }
 

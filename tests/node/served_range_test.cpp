@@ -8,7 +8,7 @@ class ServedRangeTest : public ResultTest {
  protected:
   // Reads the result of an aborted match from a stale copy, and then restarts its last primary.
   void SetUp() override {
-    play_match();
+    play_match({.cluster = {.node_count = 6}, .outbox_retention = 1min});
     SimulatedNode& stale_node = stop_first_standby();
     const MatchConfig config = read_record();
     for (const ReplicaEndpoint& member : list_members(config)) {
@@ -35,16 +35,23 @@ class ServedRangeTest : public ResultTest {
 };
 
 TEST_F(ServedRangeTest, CopyThatReturnsBetweenTheReadAndTheAcknowledgementIsKept) {
-  EXPECT_THAT(acknowledge_result(stale_result.result_revision),
-              is_error(StatusCode::kFailedPrecondition, "read it again"));
+  for (const auto& revision : {std::optional(stale_result.result_revision), {}, {}}) {
+    EXPECT_THAT(acknowledge_result(revision), is_error(StatusCode::kFailedPrecondition, "again"));
+  }
+  cluster->run_for(2min);  // Beyond the retention.
   EXPECT_EQ(read_page(live_events.size(), stale_node_index).events.at(0).event, live_events.back());
 }
 
-TEST_F(ServedRangeTest, ReturnedCopyIsKeptOnDiskAfterAnAcknowledgementWithoutARevision) {
+TEST_F(ServedRangeTest, ReturnedCopyIsKeptIfOnlyItsResultWasRead) {
   ASSERT_GE(read_result().last_tick, live_events.back().tick);
+  read_page(1, stale_node_index);
+  EXPECT_EQ(acknowledge_result(std::nullopt).get_code(), StatusCode::kFailedPrecondition);
+}
+
+TEST_F(ServedRangeTest, ReturnedCopyIsAcknowledgedIfItsEventsAndResultWereRead) {
+  read_result();
+  read_page(live_events.size(), stale_node_index);
   EXPECT_TRUE(acknowledge_result(std::nullopt).is_ok());
-  cluster->run_for(10s);
-  EXPECT_THAT(find_holders(), testing::Contains(&get_node(match.primary)));
 }
 
 TEST_F(ServedRangeTest, RevisionOfTheReturnedCopyCanBeAcknowledged) {
@@ -91,7 +98,9 @@ class ServedRangeAfterRestoreTest : public ResultTest, public testing::WithParam
     cluster->run_for(3s);
   }
 
-  Status acknowledge_result(std::uint64_t revision) {
+  // A full store has not recorded the first read, so only its revision identifies it.
+  Status acknowledge_result(std::uint64_t read_revision) {
+    const auto revision = GetParam() ? std::optional(read_revision) : std::nullopt;
     return get_error(AcknowledgeResultRequest{.match_id = "m", .result_revision = revision},
                      node_index);
   }

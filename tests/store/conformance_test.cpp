@@ -240,6 +240,17 @@ TEST_P(StoreConformanceTest, SavedLastFrameWithoutAFinalRecordKeepsItsPages) {
   EXPECT_TRUE(report_match({.match_id = "m", .revision = 3, .record = ended}).is_complete);
 }
 
+TEST_P(StoreConformanceTest, ReadOfAnOutdatedRevisionBlocksAPlainAcknowledgement) {
+  upload_copy(aborted, make_copy(2, 1, 3, 3));
+  upload_copy(aborted, make_copy(3, 1, 5, 5));
+  call(StoreRecordRead{"m", aborted.incarnation, 1, kHasUnreadResult});
+  for (const unsigned part : {kHasUnreadResult, kHasUnreadEvents}) {
+    EXPECT_EQ(get_code(StoreAcknowledge{"m"}), StatusCode::kFailedPrecondition);
+    call(StoreRecordRead{"m", aborted.incarnation, 2, part});
+  }
+  EXPECT_EQ(get_code(StoreAcknowledge{"m"}), StatusCode::kOk);
+}
+
 TEST_P(StoreConformanceTest, AbandonedMatchAcknowledgesItself) {
   MatchConfig record = ended;
   record.is_abandoned = true;

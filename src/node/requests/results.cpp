@@ -59,10 +59,11 @@ ControlResponse make_result_response(const StoredMatch& row, const MatchLookup& 
               .lost_nodes = stored.lost_nodes}};
 }
 
-Result<EventPage> make_event_page(const ReadEventsRequest& request, StoredEvents stored) {
-  TICKWIRE_RETURN_IF_ERROR(check_readability(request.match_id, stored.lookup));
-  const StoredMatch& row = *stored.lookup.match;
-  const StoredResult& result = stored.lookup.result;
+Result<EventPage> make_event_page(const ReadEventsRequest& request, const MatchLookup& lookup,
+                                  std::vector<StoredEvent> events) {
+  TICKWIRE_RETURN_IF_ERROR(check_readability(request.match_id, lookup));
+  const StoredMatch& row = *lookup.match;
+  const StoredResult& result = lookup.result;
   if (request.result_revision && *request.result_revision != row.result_revision) {
     return make_error(
         StatusCode::kFailedPrecondition,
@@ -77,7 +78,7 @@ Result<EventPage> make_event_page(const ReadEventsRequest& request, StoredEvents
     }
   }
   EventPageBuilder builder(request.limit);
-  for (StoredEvent& event : stored.events) {
+  for (StoredEvent& event : events) {
     if (!builder.add_saved_event({std::move(event.event), event.audience})) {
       break;
     }
@@ -99,15 +100,41 @@ Result<EventPage> make_event_page(const ReadEventsRequest& request, StoredEvents
   return page;
 }
 
+// An acknowledgement without a result_revision covers only what was read, so the store must know
+// of a read whose result can still change. A full store fails no read.
+void respond_to_read(ServiceContext& context, const MatchLookup& lookup, unsigned read_parts,
+                     ControlResponse response, const Callback<ControlResponse>& respond) {
+  const StoredMatch& row = *lookup.match;
+  const bool is_first_incomplete_read =
+      row.read_state == 0 && (lookup.result.may_lack_events || !row.record.is_final());
+  if (response.status.is_ok() && (is_first_incomplete_read || (row.read_state & read_parts) != 0)) {
+    context.store.submit(
+        StoreRecordRead{row.match_id, row.record.incarnation, row.result_revision, read_parts},
+        [response = std::move(response), respond](const Result<std::monostate>& /*outcome*/) {
+          respond(response);
+        });
+  } else {
+    respond(std::move(response));
+  }
+}
+
 void read_events(ServiceContext& context, const ReadEventsRequest& request, Incarnation incarnation,
                  const Callback<ControlResponse>& respond) {
   context.store.submit(
       StoreReadEvents{request.match_id, incarnation, request.first_sequence, request.limit,
                       EventPageBuilder::kMaxPageBytes},
-      [request, respond](Result<StoredEvents> stored) {
+      [&context, request, respond](Result<StoredEvents> stored) {
         Result<EventPage> page =
-            stored.is_ok() ? make_event_page(request, *std::move(stored)) : stored.get_status();
-        page.is_ok() ? respond({.body = *std::move(page)}) : respond({page.get_status()});
+            stored.is_ok() ? make_event_page(request, stored->lookup, std::move(stored->events))
+                           : stored.get_status();
+        if (!page.is_ok()) {
+          respond({page.get_status()});
+          return;
+        }
+        const bool has_last_event =
+            request.first_sequence + page->events.size() > stored->lookup.result.event_count;
+        respond_to_read(context, stored->lookup, has_last_event ? kHasUnreadEvents : 0,
+                        {.body = *std::move(page)}, respond);
       });
 }
 
@@ -150,7 +177,8 @@ void serve_result_request(ServiceContext& context, const ControlRequest& request
                                                        : lookup.get_status()});
                          });
   } else {
-    respond(make_result_response(row, *match.lookup));
+    respond_to_read(context, *match.lookup, kHasUnreadResult,
+                    make_result_response(row, *match.lookup), respond);
   }
 }
 
