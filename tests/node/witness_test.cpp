@@ -99,6 +99,22 @@ TEST_F(WitnessTest, WitnessOnlyNodeLetsEitherOfTwoZonesFail) {
   }
 }
 
+TEST_F(WitnessTest, MatchInTwoZonesWaitsForTheZoneOfItsMajority) {
+  start_match({.cluster = {.node_count = 4, .zone_count = 2}}, /*standby_count=*/1);
+  ASSERT_EQ(voters.size(), 3U);
+  std::vector<VoterEndpoint> majority = voters;
+  std::erase_if(majority, [&](const VoterEndpoint& voter) {
+    return voter.worker.zone != voters.back().worker.zone;
+  });
+  ASSERT_EQ(majority.size(), 2U);
+  set_conditions(majority, {.is_paused = true});
+  ASSERT_TRUE(wait_for_phase(MatchPhase::kUnresolved, 30s));
+  set_all_conditions({});
+  cluster->run_for(2s);
+  call<AppliedTick>(EndMatchRequest{"m"});
+  EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
+}
+
 TEST_F(WitnessTest, EntriesStayUntilTheStoreHasTheFinalRecord) {
   start_match(/*node_count=*/5);
   set_all_conditions({.blocks_store = true});
