@@ -10,7 +10,7 @@
 | `LastTickKnownIssueTest`, `DeposedPrimaryKnownIssueTest`, `DelayedAbortKnownIssueTest`, `StoreAlarmKnownIssueTest`, `PrimaryWithoutStoreKnownIssueTest`, `StalePhaseKnownIssueTest`, `ZonePartitionKnownIssueTest.PlayResumes*` | Now passing | In the suites of the same files. |
 | `IsolatedNodeKnownIssueTest` | Reclassified | A4: `unresolved` until the partition heals. |
 | `NoNodeDeniesThatTheMatchExists`, `MatchThatLosesItsNodesBeforeItsFirstTickIsAborted`, `MatchWithoutARecordIsNotDenied*` | **Weaker** | A1. The first waits for the next report, the second expects a free id, and the third uses recovery mode. |
-| `OneRequestPerMachineFindsEveryDeletedRecord` | **Weaker** | `PeriodicReportsRestoreEveryRow` allows 5 s in place of 3 s, and has no bound on requests. The outbox sent 655 in 3 s (simulated); the verifier's bound was 18. |
+| `OneRequestPerMachineFindsEveryDeletedRecord` | Ported, **weaker** | `PeriodicReportsRestoreEveryRow` has the same bound of 18 requests in 3 s. It allows 4 s for the repair, the period of the reports, in place of 3 s. |
 | `WrongStoreTest` | Ported | The store id replaces the identity key. No cluster key is involved, so the key variants are one. The upgrade variant is `migrate`'s check of another cluster's directory. Files leave after the retention, not at the acknowledgement. |
 | `UpgradeTest`, `BackupWithoutIdentityTest`, `EveryDeletionOfACopyIsAnEventWithItsProof`, `LateWriteOfARestorationDoesNotCommit` | Deleted | No identity keys, deletion proofs, claims or detection of restores (A1). |
 | `CreationWhoseKeysAreDeletedBeforeItsAnswerIsNeverDenied` | Ported | `StoreLossTest.CreationWhoseRowIsDeletedBeforeItsAnswerIsNeverDenied` |

@@ -120,8 +120,8 @@ LockedMatch::LockedMatch(SqlTransaction& transaction, const ClusterRow& cluster,
 MatchLookup LockedMatch::get_lookup() const {
   const bool has_result = has_row_ && !row_.match.is_acknowledged;
   return {has_row_ ? std::optional(row_.match) : std::nullopt,
-          has_result ? merge_uploads().result : StoredResult{}, cluster_.is_recovering,
-          cluster_.prune_watermark};
+          has_result ? merge_uploads(row_.match.record).result : StoredResult{},
+          cluster_.is_recovering, cluster_.prune_watermark};
 }
 
 std::vector<StoredEvent> LockedMatch::read_events(const StoreReadEvents& request) {
@@ -129,7 +129,7 @@ std::vector<StoredEvent> LockedMatch::read_events(const StoreReadEvents& request
   if (row_.match.is_acknowledged) {
     return events;
   }
-  const std::vector<EventSource> sources = merge_uploads().sources;
+  const std::vector<EventSource> sources = merge_uploads(row_.match.record).sources;
   EventSequence next = request.first_sequence;
   std::size_t payload_bytes = 0;
   while (events.size() < request.limit) {
@@ -181,7 +181,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
   StoredMatch& match = row_.match;
   const bool was_final = row_.has_final_record();
   bool is_changed = is_new || changes_row(report, row_);
-  const MergedCopies before = merge_uploads();
+  const MergedCopies before = merge_uploads(row_.match.record);
   if (is_new || has_newer_record(report, row_)) {
     match.revision = report.revision;
     match.record = report.record;
@@ -200,7 +200,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
     std::ranges::transform(report.copies, next_events.begin(), [&](const ResultCopy& copy) {
       return continue_upload(copy, first_event, pages);
     });
-    const MergedCopies after = merge_uploads();
+    const MergedCopies after = merge_uploads(row_.match.record);
     const bool has_new_content = !before.has_content_of(after);
     if (has_new_content || before.result.has_copy != after.result.has_copy) {
       ++match.result_revision;
@@ -273,7 +273,8 @@ Status LockedMatch::acknowledge_result(const StoreAcknowledge& request) {
   return {};
 }
 
-MergedCopies LockedMatch::merge_uploads(const ResultCopy* candidate) const {
+MergedCopies LockedMatch::merge_uploads(const MatchConfig& record,
+                                        const ResultCopy* candidate) const {
   std::vector<ResultCopy> copies;
   std::vector<std::size_t> upload_indices;
   for (std::size_t index = 0; index < uploads_.size(); ++index) {
@@ -287,7 +288,7 @@ MergedCopies LockedMatch::merge_uploads(const ResultCopy* candidate) const {
     copies.push_back(*candidate);
     upload_indices.push_back(uploads_.size());
   }
-  MergedCopies merged = merge_copies(row_.match.record, copies);
+  MergedCopies merged = merge_copies(record, copies);
   for (EventSource& source : merged.sources) {
     source.copy_index = upload_indices[source.copy_index];
   }
@@ -297,8 +298,12 @@ MergedCopies LockedMatch::merge_uploads(const ResultCopy* candidate) const {
 bool LockedMatch::needs_pages(const Upload& upload) const {
   ResultCopy uploaded_part = upload.copy;
   uploaded_part.events.end = upload.next_event;
-  return merge_uploads(&uploaded_part).result.missing_events !=
-         merge_uploads(&upload.copy).result.missing_events;
+  const auto fills_gap = [&](const MatchConfig& record) {
+    return merge_uploads(record, &uploaded_part).result.missing_events !=
+           merge_uploads(record, &upload.copy).result.missing_events;
+  };
+  // The empty record supersedes no copy. A later upload can prove that its last events were saved.
+  return fills_gap(row_.match.record) || fills_gap({});
 }
 
 std::optional<EventSequence> LockedMatch::continue_upload(const ResultCopy& copy,

@@ -70,7 +70,8 @@ class LockedMatch {
   };
 
   // Merges the finished uploads, and `candidate` if given. Indices are those of `uploads_`.
-  [[nodiscard]] MergedCopies merge_uploads(const ResultCopy* candidate = nullptr) const;
+  [[nodiscard]] MergedCopies merge_uploads(const MatchConfig& record,
+                                           const ResultCopy* candidate = nullptr) const;
   [[nodiscard]] bool needs_pages(const Upload& upload) const;
   std::optional<EventSequence> continue_upload(const ResultCopy& copy, EventSequence first_event,
                                                std::span<const UploadPage> pages);

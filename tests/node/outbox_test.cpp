@@ -53,6 +53,21 @@ TEST_F(OutboxTest, ReplicaWhoseLogIsUnreadableStaysMissing) {
   EXPECT_THAT(call<MatchResult>(GetResultRequest{"m"}).lost_nodes, IsEmpty());
 }
 
+TEST_F(OutboxTest, FileOfAFormerPrimaryOutlivesTheRetentionWhileTheResultIsIncomplete) {
+  play_match({.cluster = {.node_count = 6}, .outbox_retention = 0s});
+  SimulatedNode& primary = get_node(match.primary);
+  primary.kill();
+  primary.restart();
+  cluster->run_for(3s);
+  end_match_without_upload();
+  cluster->run_for(30s);
+  EXPECT_THAT(find_holders(), testing::Contains(&primary));
+  cluster->get_store().set_interceptor({});
+  cluster->run_for(15s);
+  EXPECT_THAT(find_holders(), IsEmpty());
+  expect_complete_archive();
+}
+
 // The journal recovers from the full disk before the outcome file's write is repeated.
 TEST_F(OutboxTest, VotersKeepTheFinalRecordUntilTheOutcomeFileIsWritten) {
   for (Duration crash_delay = 0s; crash_delay < 4s; crash_delay += 250ms) {

@@ -251,6 +251,18 @@ TEST_P(StoreConformanceTest, ReadOfAnOutdatedRevisionBlocksAPlainAcknowledgement
   EXPECT_EQ(get_code(StoreAcknowledge{"m"}), StatusCode::kOk);
 }
 
+TEST_P(StoreConformanceTest, UnprovenEventsOfADeposedPrimaryAreStoredButNotServed) {
+  MatchConfig record = aborted;
+  record.term = 2;
+  upload_copy(record, make_copy(9, 1, 6, 0));
+  EXPECT_THAT(read_payloads(), testing::IsEmpty());
+  ResultCopy successor = make_copy(1, 2, 5, 5);
+  successor.events.first = 4;
+  successor.history_term = 1;
+  upload_copy(record, successor);
+  EXPECT_THAT(read_payloads(), testing::ElementsAre("1@1", "2@1", "3@1", "4@2", "5@2"));
+}
+
 TEST_P(StoreConformanceTest, AbandonedMatchAcknowledgesItself) {
   MatchConfig record = ended;
   record.is_abandoned = true;

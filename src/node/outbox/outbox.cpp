@@ -346,7 +346,8 @@ void Outbox::handle_receipt(Entry& entry, const MatchReceipt& receipt) {
     entry.content.reset();
   }
   if (receipt.has_final_record || receipt.is_pruned) {
-    retain_files(entry);
+    // A later upload can prove that more of a file's events belong to an incomplete result.
+    retain_files(entry, /*may_delete=*/!entry.needs_content || receipt.is_acknowledged);
   } else if (entry.needs_content) {
     fetch_record(entry);
   } else {
@@ -409,7 +410,7 @@ void Outbox::fetch_record(Entry& entry) {
           finish_step(entry, retry_delay);
         } else if (entry.is_unstarted()) {
           mark_confirmed(entry);
-          retain_files(entry);
+          retain_files(entry, /*may_delete=*/true);
         } else {
           // The match's current replicas may lack the older events.
           if (const ReplicaEndpoint& primary = entry.record.config.primary; primary.id != 0) {
@@ -438,9 +439,10 @@ void Outbox::keep_files(Entry& entry, bool is_pruned) {
 }
 
 // The voters' journal entries keep the final record until the outcome file does.
-void Outbox::retain_files(Entry& entry) {
+void Outbox::retain_files(Entry& entry, bool may_delete) {
   const TimePoint now = context_.get_now();
-  if ((entry.files.empty() && entry.replicas.empty()) || now >= entry.deletion_time) {
+  if ((entry.files.empty() && entry.replicas.empty()) ||
+      (may_delete && now >= entry.deletion_time)) {
     registry_.release_match(entry.get_incarnation());
     delete_files(entry);
     return;

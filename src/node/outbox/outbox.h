@@ -81,7 +81,7 @@ class Outbox {
   void upload_pages(Entry& entry, const CopySource& source, EventSequence first_event);
   void fetch_record(Entry& entry);
   void keep_files(Entry& entry, bool is_pruned);
-  void retain_files(Entry& entry);
+  void retain_files(Entry& entry, bool may_delete);
   void delete_files(Entry& entry);
   void finish_step(Entry& entry, Duration delay);
 
