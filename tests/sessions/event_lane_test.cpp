@@ -1,7 +1,6 @@
 #include "client/event_lane.h"
 
 #include "sessions/session_checks.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -76,9 +75,8 @@ TEST(EventLaneTest, EventLostInAnOutageArrivesWithTheFirstTickAfterIt) {
   EXPECT_LE(measure_event_delay_in_outage(), 20ms + get_tick_offset(4, 60) + 2ms);
 }
 
-TEST(EventLaneKnownIssueTest, EventLostInAnOutageArrivesWithin80Milliseconds) {
-  const Duration delay = measure_event_delay_in_outage();
-  test::expect_known_failure([&] { EXPECT_LE(delay, 80ms); });
+TEST(EventLaneTest, EventLostInAnOutageArrivesWithin80Milliseconds) {
+  EXPECT_LE(measure_event_delay_in_outage(), 80ms);
 }
 
 TEST(EventLaneTest, EventsAreReadableFromTheFirstShardAlone) {

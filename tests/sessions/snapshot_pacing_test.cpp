@@ -73,19 +73,21 @@ TEST(SnapshotPacingTest, TicksThatAreReplicatedTogetherKeepTheMinimumRate) {
   }
 }
 
-TEST(SnapshotPacingKnownIssueTest, LateReplicationKeepsTheMinimumRateWithoutARateLimit) {
-  SessionCluster cluster;
-  cluster.join_client("alice");
-  cluster.run_for(2s);
-  const GatewayStats& stats = cluster.get_primary().gateway.get_stats();
-  const std::uint64_t previous_count = stats.snapshot_count;
-  for (int index = 0; index < 100; ++index) {
-    cluster.is_replicating = index % 20 == 19;
-    cluster.run_for(10ms);
+TEST(SnapshotPacingTest, LateReplicationKeepsTheMinimumRateAtEveryRateLimit) {
+  for (const int rate_limit : {60, 45, 30}) {
+    SessionCluster cluster;
+    cluster.join_client("alice");
+    cluster.get_primary().sessions.set_snapshot_rate_limit(rate_limit);
+    cluster.run_for(2s);
+    const GatewayStats& stats = cluster.get_primary().gateway.get_stats();
+    const std::uint64_t previous_count = stats.snapshot_count;
+    for (int index = 0; index < 100; ++index) {
+      cluster.is_replicating = index % 20 == 19;
+      cluster.run_for(10ms);
+    }
+    EXPECT_GE(stats.snapshot_count - previous_count, 20U) << rate_limit;
+    EXPECT_LE(stats.snapshot_count - previous_count, 35U) << rate_limit;
   }
-  const std::uint64_t sent_count = stats.snapshot_count - previous_count;
-  ASSERT_GE(sent_count, 5U);
-  expect_known_failure([&] { EXPECT_GE(sent_count, 20U); });
 }
 
 TEST(SnapshotPacingTest, FirstSecondAfterTheFirstViewHasTheMinimumRate) {

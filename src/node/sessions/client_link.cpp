@@ -222,6 +222,11 @@ bool ClientLink::check_block_credit(bool is_backlog, Duration interval, TimePoin
           (is_backlog ? budget_.check_credit(time) : budget_.has_credit(time)));
 }
 
+bool ClientLink::can_send_at_once(std::size_t snapshot_size, TimePoint now) {
+  const Duration max_queue = burst_limit_.get_limits(estimator_.get_shard_loss_rate()).max_queue;
+  return !has_unsent_shards() && budget_.check_credit_after(2 * snapshot_size, now, max_queue);
+}
+
 LinkState ClientLink::get_state(Duration report_delay, TimePoint now) const {
   LinkState state = estimator_.get_state(now, report_delay);
   budget_.fill_state(state, now);

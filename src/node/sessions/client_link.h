@@ -49,6 +49,8 @@ class ClientLink {
   // Returns true if an event block may be sent, given that the next chance comes after `interval`.
   // Only a block of a backlog makes the budget grow; any other is a repeat.
   bool check_block_credit(bool is_backlog, Duration interval, TimePoint now);
+  // Returns true if a snapshot of this size would leave in one burst, whatever its parity.
+  bool can_send_at_once(std::size_t snapshot_size, TimePoint now);
 
   [[nodiscard]] bool has_unsent_shards() const {
     return transfer_.next_index < transfer_.shard_count;

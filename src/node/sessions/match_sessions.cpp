@@ -39,6 +39,15 @@ class MatchSessions::Implementation {
     history.finish_step(match.get_world());
   }
 
+  void repeat_recent_events(TimePoint now) {
+    context.event_repeat_time = kNever;
+    for (const std::unique_ptr<Session>& session : table.get_sessions()) {
+      if (session && context.is_primary()) {
+        session->repeat_recent_events(now);
+      }
+    }
+  }
+
   // Returns false if all repeats have been sent.
   bool repeat_final_snapshot(TimePoint now) {
     if (final_snapshot_count == kFinalSnapshotRepeatCount) {
@@ -211,10 +220,15 @@ void MatchSessions::assume_hinted_progress() {
   }
 }
 
-TimePoint MatchSessions::get_next_deadline() const { return implementation_->closing_time; }
+TimePoint MatchSessions::get_next_deadline() const {
+  return std::min(implementation_->closing_time, implementation_->context.event_repeat_time);
+}
 
 void MatchSessions::handle_timeout(TimePoint now) {
   Implementation& self = *implementation_;
+  if (now >= self.context.event_repeat_time) {
+    self.repeat_recent_events(now);
+  }
   if (now < self.closing_time) {
     return;
   }

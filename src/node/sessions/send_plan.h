@@ -39,6 +39,7 @@ struct EventPlan {
   BlockMode block_mode = BlockMode::kNone;
   // If set, the tail may leave out repeats: of older events, and those that would split a snapshot.
   std::optional<Tick> first_repeated_tick;
+  bool repeats_between_ticks = false;  // The tail is sent again half a tick later.
 };
 
 struct SendPlan {

@@ -131,6 +131,12 @@ SendPlan SendPolicy::plan_tick(const TickHistory& history, const LinkState& link
                          (link.kind == LinkKind::kSteady || !link.has_low_loss);
     plan.events.tail_mode = repeats ? TailMode::kAllAlways : get_first_tail_mode(link);
   }
+  // The link is probably in an outage, which can end long before the next tick.
+  plan.events.repeats_between_ticks =
+      oldest_event_tick && link.kind == LinkKind::kSteady && link.has_message_credit &&
+      link.silence > get_tick_offset(1, context_.tick_rate) &&
+      context_.match.get_tick() - *oldest_event_tick < context_.count_ticks(kOldEventAge) &&
+      !context_.is_shedding() && !context_.gateway.is_highly_loaded;
   if (const Tick tick = context_.match.get_tick();
       tick - full_tail_tick_ < context_.count_ticks(kOldEventInterval)) {
     plan.events.first_repeated_tick = tick - std::min(tick, context_.count_ticks(kOldEventAge));

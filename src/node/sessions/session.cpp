@@ -349,6 +349,10 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   }
   send_event_blocks(plan.events, get_tick_offset(1, context_.tick_rate), now);
   policy_.record_message(link_.send_path_probe(plan.allows_path_search, now));
+  is_event_repeat_due_ = plan.events.repeats_between_ticks;
+  if (is_event_repeat_due_) {
+    context_.event_repeat_time = std::min(context_.event_repeat_time, now + get_tick_offset(1, context_.tick_rate) / 2);
+  }
   if (link_.get_path_mtu().is_below_minimum()) {
     end(DisconnectReason::kPathMtuTooSmall, true, now);
   }
@@ -375,6 +379,7 @@ void Session::send_tick_message(ServerMessage& message, const TickUpdate& update
   message.is_chained = plan.baseline && plan.baseline > plan.acknowledged;
   if (const auto sent = link_.send_snapshot(message, update.snapshot, plan, now)) {
     ++context_.gateway.stats.snapshot_count;
+    snapshot_tick_ = update.tick;
     policy_.record_snapshot(update.tick, plan, *sent);
   } else {
     end(DisconnectReason::kViewTooLarge, true, now);
@@ -390,6 +395,16 @@ void Session::send_new_events(TimePoint now) {
     policy_.record_message(send_events(tail, now));
   }
   send_event_blocks(plan, 0s, now);
+}
+
+void Session::repeat_recent_events(TimePoint now) {
+  if (!std::exchange(is_event_repeat_due_, false) || ending_ || !can_send() ||
+      get_link_state(now).silence <= get_tick_offset(1, context_.tick_rate)) {
+    return;
+  }
+  if (const ByteSpan tail = write_event_tail({TailMode::kAllAlways}); !tail.empty()) {
+    policy_.record_message(send_events(tail, now));
+  }
 }
 
 EventSequence Session::get_event_end() const {

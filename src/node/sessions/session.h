@@ -47,12 +47,13 @@ class Session {
     link_.get_path_mtu().assume_size_index(index);
   }
 
-  // The next five are for the primary, and a session that has not ended.
+  // The next six are for the primary, and a session that has not ended.
   void take_inputs(std::vector<FrameInput>& output);
   SendPlan plan_tick(const TickHistory& history, TimePoint now);
   void allow_repeated_snapshot() { policy_.reset_sent_tick(); }
   void send_update(const TickUpdate& update, TimePoint now);
   void send_new_events(TimePoint now);
+  void repeat_recent_events(TimePoint now);  // If the last update has planned that.
   // Sends the saved events that the client lacks. For use after the match's last tick.
   void repeat_saved_events(TimePoint now);
 
@@ -67,6 +68,11 @@ class Session {
 
   [[nodiscard]] const SessionIdentity& get_identity() const { return identity_; }
   [[nodiscard]] Tick get_join_tick() const { return join_tick_; }
+  // Returns the tick of the last snapshot that this replica has sent, or 0.
+  [[nodiscard]] Tick get_snapshot_tick() const { return snapshot_tick_; }
+  [[nodiscard]] bool can_send_at_once(std::size_t snapshot_size, TimePoint now) {
+    return link_.can_send_at_once(snapshot_size, now);
+  }
   [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
   // True if the client has sent a message since this replica's promotion.
   [[nodiscard]] bool is_progress_current() const { return is_progress_current_; }
@@ -142,6 +148,7 @@ class Session {
   bool is_progress_current_ = false;    // The client has reported since this replica's promotion.
   bool has_client_closed_ = false;
   bool is_client_stalled_ = false;
+  bool is_event_repeat_due_ = false;
   std::uint16_t client_list_hash_ = 0;
   TimePoint receive_time_;
   // Twice what the client library can send. It bounds the time spent on decoding one client.
@@ -152,6 +159,7 @@ class Session {
   int input_gap_count_ = 0;    // Consecutive input blocks that started after the next input.
   Tick stall_start_tick_ = 0;  // Valid while `is_client_stalled_`.
   Tick status_tick_ = 0;       // Of the last LinkStatus.
+  Tick snapshot_tick_ = 0;
   Tick list_tick_ = 0;         // Of the last replica list.
   // The seat's `tick - next_input_sequence` when this replica first saw it. Its growth is the
   // number of ticks that had no input.

@@ -97,15 +97,34 @@ bool UpdateQueue::release_ticks(TimePoint now) {
   return true;
 }
 
+// SendPolicy counts every encoded snapshot as sent. At a low rate limit it has no surplus, so all
+// recent ones are sent. Otherwise only those are that keep the minimum rate, and only if they
+// cannot delay the newest by much.
+void UpdateQueue::send_superseded_snapshots(Session& session, std::size_t player,
+                                            const Batch& selected, Tick newest_tick, TimePoint now) const {
+  if (context_.tick_rate <= kMinSnapshotRate) {
+    return;  // See release_ticks.
+  }
+  const auto tick_rate = static_cast<Tick>(context_.tick_rate);
+  const Tick max_age = kMaxLateSnapshotCount * tick_rate / kMinSnapshotRate;
+  const Batch* previous = nullptr;  // The last batch with a snapshot that may be sent.
+  for (const Batch* batch = batches_.data(); batch <= &selected; ++batch) {
+    if (batch->tick < session.get_join_tick() || (!batch->entries[player].plan.snapshot && batch != &selected)) {
+      continue;
+    }
+    if (previous != nullptr &&
+        (context_.snapshot_rate_limit < kMinCoalescingRate ||
+         (batch->tick - session.get_snapshot_tick() > tick_rate / kMinSnapshotRate &&
+          session.can_send_at_once(previous->entries[player].size, now)))) {
+      session.send_update(previous->get_update(player), now);
+    }
+    previous = batch->tick + max_age > newest_tick ? batch : nullptr;
+  }
+}
+
 void UpdateQueue::send_batches(std::size_t count, TimePoint now) {
   const auto sessions = table_.get_sessions();
   const Batch& newest = batches_[count - 1];
-  // SendPolicy counts every encoded snapshot as sent. At the lowest rate limit it has no surplus,
-  // so a recent snapshot is sent even if a newer one is released with it.
-  const Tick max_late_tick_count =
-      context_.tick_rate > kMinSnapshotRate && context_.snapshot_rate_limit < kMinCoalescingRate
-          ? kMaxLateSnapshotCount * context_.tick_rate / kMinSnapshotRate
-          : 0;
   prefetch_elements(newest.entries);
   for (std::size_t player = 0; player < sessions.size(); ++player) {
     prefetch_ahead(sessions, player, [&](std::size_t next) {
@@ -121,15 +140,10 @@ void UpdateQueue::send_batches(std::size_t count, TimePoint now) {
     if (selected == nullptr) {
       continue;
     }
-    for (const Batch* batch = batches_.data(); batch <= selected; ++batch) {
-      if (batch == selected ||
-          (batch->tick + max_late_tick_count > newest.tick &&
-           batch->tick >= session->get_join_tick() && batch->entries[player].plan.snapshot)) {
-        const Entry& entry = batch->entries[player];
-        session->send_update(
-            {batch->tick, entry.applied_input, entry.plan, batch->get_snapshot(player)}, now);
-      }
+    if (count > 1) {
+      send_superseded_snapshots(*session, player, *selected, newest.tick, now);
     }
+    session->send_update(selected->get_update(player), now);
   }
   const auto waiting = std::span(batches_).first(batch_count_);
   for (Batch& batch : waiting.first(count)) {

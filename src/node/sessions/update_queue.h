@@ -15,8 +15,8 @@ class UpdateQueue {
   // Queues the match's current tick, and returns the number of snapshots that it encoded.
   // Once the game's relevance rule has thrown, it queues nothing and returns that error.
   Result<std::size_t> encode_tick(TimePoint now);
-  // Sends each client its newest replicated update, after its recent superseded snapshots if the
-  // rate limit is low. Returns false if no tick was waiting.
+  // Sends each client its newest replicated update, after the recent superseded snapshots that the
+  // minimum rate needs. Returns false if no tick was waiting.
   bool release_ticks(TimePoint now);
 
  private:
@@ -30,6 +30,9 @@ class UpdateQueue {
     [[nodiscard]] ByteSpan get_snapshot(std::size_t player) const {
       return std::span(payloads).subspan(entries[player].offset, entries[player].size);
     }
+    [[nodiscard]] TickUpdate get_update(std::size_t player) const {
+      return {tick, entries[player].applied_input, entries[player].plan, get_snapshot(player)};
+    }
 
     Tick tick = 0;
     std::vector<Entry> entries;  // By PlayerIndex.
@@ -41,6 +44,8 @@ class UpdateQueue {
   // otherwise the newest. Null if all precede its session.
   [[nodiscard]] const Batch* select_batch(std::size_t player, Tick join_tick,
                                           std::size_t batch_count) const;
+  void send_superseded_snapshots(Session& session, std::size_t player, const Batch& selected,
+                                 Tick newest_tick, TimePoint now) const;
   // Sends the updates for the oldest `count` batches, and removes them.
   void send_batches(std::size_t count, TimePoint now);
 

@@ -44,6 +44,7 @@ class BotMatch::Implementation {
  public:
   ~Implementation() {
     bot_thread_ = {};
+    disconnect_bots();
     bots_.clear();
     if (!cluster_ && !match_id_.empty()) {
       std::ignore = call_api(EndMatchRequest{match_id_});
@@ -98,6 +99,21 @@ class BotMatch::Implementation {
   }
 
  private:
+  // Each bot's destructor would block in turn.
+  void disconnect_bots() {
+    for (bool is_closing = true; is_closing; std::this_thread::sleep_for(kBotFrameInterval)) {
+      is_closing = false;
+      for (ConnectedBot& bot : bots_) {
+        Client& client = bot.connection.get_client();
+        if (client.get_state() != ConnectionState::kDisconnected) {
+          client.disconnect();
+        }
+        bot.connection.send();
+        is_closing = is_closing || client.get_next_deadline() != kNever;
+      }
+    }
+  }
+
   Status connect_to_cluster(const BotMatchOptions& options) {
     std::filesystem::path key_directory = options.key_directory;
     if (options.api_url.empty()) {
