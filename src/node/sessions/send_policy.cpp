@@ -29,6 +29,8 @@ constexpr double kSlowLinkSnapshotShare = 0.5;
 // arrived. It is then repeated every kOldEventInterval instead of in every tick.
 constexpr Duration kOldEventAge = 100ms;
 constexpr Duration kOldEventInterval = 50ms;
+// With a longer round trip, a usual outage is over before the silence shows it.
+constexpr Duration kMaxOutageRepeatRoundTrip = 60ms;
 // The margin below the cap covers the one snapshot by which a second can exceed its allowance.
 constexpr double kCapShare = 0.97;
 
@@ -134,7 +136,7 @@ SendPlan SendPolicy::plan_tick(const TickHistory& history, const LinkState& link
   // The link is probably in an outage, which can end long before the next tick.
   plan.events.repeats_between_ticks =
       oldest_event_tick && link.kind == LinkKind::kSteady && link.has_message_credit &&
-      link.silence > get_tick_offset(1, context_.tick_rate) &&
+      link.round_trip_time < kMaxOutageRepeatRoundTrip && link.silence > get_tick_offset(1, context_.tick_rate) &&
       context_.match.get_tick() - *oldest_event_tick < context_.count_ticks(kOldEventAge) &&
       !context_.is_shedding() && !context_.gateway.is_highly_loaded;
   if (const Tick tick = context_.match.get_tick();
