@@ -94,13 +94,14 @@ TEST_F(FloodKnownIssueTest, BurstOfCreationsKeepsTheMinimumSnapshotRate) {
 }
 
 // The worker can read 20,000 datagrams per second, and gets as many.
-TEST_F(FloodKnownIssueTest, JunkDatagramsMoveNoMatch) {
-  const MatchSummary match = start_match({.datagram_receive = 50us});
-  send_junk(match.primary.worker.client_address, 20);
-  cluster->run_for(1s);
-  const Term term = call<MatchStatus>(GetMatchRequest{"m"}).summary.term;
-
-  expect_known_failure([&] { EXPECT_EQ(term, match.term); });
+TEST_F(FloodTest, JunkDatagramsMoveNoMatch) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    const MatchSummary match = start_match({.datagram_receive = 50us}, seed);
+    send_junk(match.primary.worker.client_address, 20);
+    cluster->run_for(1s);
+    EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}).summary.term, match.term) << seed;
+    EXPECT_LT(max_tick_delay, 10ms) << seed;
+  }
 }
 
 }  // namespace

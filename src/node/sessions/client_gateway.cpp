@@ -7,6 +7,8 @@
 namespace tickwire {
 namespace {
 
+constexpr int kMaxFloodScore = 128;
+
 void send_new_challenge(GatewayState& state, const Address& source, SessionNonce nonce,
                         TimePoint now) {
   send_challenge({nonce, state.cookie_signer.issue_cookie(source, nonce, now)}, source,
@@ -178,6 +180,8 @@ void ClientGateway::handle_datagram(const Address& source, std::span<std::byte> 
     fault = handle_connect(*state_, source, datagram, now);
   }
   state_->count_fault(fault);
+  const bool is_of_session = type == PacketType::kClientData && fault == DatagramFault::kNone;
+  state_->flood_score = std::clamp(state_->flood_score + (is_of_session ? -1 : 1), 0, kMaxFloodScore);
 }
 
 // No datagram deletes a session: only ticks do.
@@ -197,6 +201,8 @@ void ClientGateway::handle_datagrams(std::span<const ReceivedDatagram> datagrams
 }
 
 TimePoint ClientGateway::get_session_receive_time() const { return state_->session_receive_time; }
+
+bool ClientGateway::is_flooded() const { return state_->flood_score > kMaxFloodScore / 2; }
 
 void ClientGateway::set_highly_loaded(bool is_highly_loaded) {
   state_->is_highly_loaded = is_highly_loaded;

@@ -52,6 +52,7 @@ struct GatewayState {
   bool is_congested = false;
   IpAddress arrival_ip{};  // The local address of the datagram that is being handled.
   GatewayStats stats;
+  int flood_score = 0;  // Rises with each datagram that no session accepts, and falls with others.
   TimePoint session_receive_time = TimePoint::min();
   ScratchBuffers scratch;
 

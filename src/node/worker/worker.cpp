@@ -269,6 +269,11 @@ bool Worker::can_defer_client_input() const {
   return implementation_->matches.can_defer_client_input();
 }
 
+bool Worker::must_pause_client_input(Duration read_time) const {
+  constexpr Duration kMaxFloodReadTime = 500us;
+  return read_time >= kMaxFloodReadTime && implementation_->matches.get_gateway().is_flooded();
+}
+
 void Worker::record_busy_time(Duration duration, Duration client_input_time) {
   CostModel& costs = implementation_->matches.get_cost_model();
   costs.record_busy_time(duration);

@@ -40,6 +40,9 @@ class Worker {
   // True if client datagrams can wait until something else wakes the driver. The worker then has
   // only standbys, which all their clients have reached, and every frame wakes it.
   [[nodiscard]] bool can_defer_client_input() const;
+  // True if a driver that has read client datagrams for `read_time` must serve peers and due tasks
+  // before it continues, because a flood would otherwise make this machine look slow.
+  [[nodiscard]] bool must_pause_client_input(Duration read_time) const;
   // Reports time that the driver spent not waiting. It is the measure of the worker's load.
   // `client_input_time` is the part of it in which client datagrams were read and handled.
   void record_busy_time(Duration duration, Duration client_input_time);

@@ -137,9 +137,9 @@ void WorkerThread::run_loop() {
     readiness = {.has_peer_input = false, .has_client_input = false};
     if (const TimePoint deadline = worker_->get_next_deadline(); deadline > now) {
       watchdog_->stop_timer();
-      readiness =
-          network_.wait_for_input(now, std::min(deadline, report_.time + kWorkerReportInterval),
-                                  wakeup_, worker_->can_defer_client_input());
+      const TimePoint wakeup_time = is_client_socket_flooded_ ? now : std::min(deadline, report_.time + kWorkerReportInterval);
+      readiness = network_.wait_for_input(now, wakeup_time, wakeup_, worker_->can_defer_client_input());
+      readiness.has_client_input |= is_client_socket_flooded_;
       ++report_.wakeup_count;
       start_time = read_monotonic_clock();
     }
@@ -173,6 +173,7 @@ void WorkerThread::deliver_client_input() {
     const auto datagrams = network_.receive_from_clients(read_monotonic_clock());
     worker_->handle_client_datagrams(datagrams, read_monotonic_clock());
   } while (network_.has_more_client_input() &&
+           !worker_->must_pause_client_input(read_monotonic_clock() - start_time) &&
            can_read_batch(++batch_count, is_client_socket_flooded_));
   is_client_socket_flooded_ = network_.has_more_client_input();
   client_input_time_ += read_monotonic_clock() - start_time;

@@ -38,7 +38,8 @@ TimePoint SimulatedWorker::run_task(TimePoint now) {
   service_->run_next_task(get_local_time());
   send_datagrams();
   service_->record_busy_time(cpu_time_ - now, client_input_time);
-  return get_client_poll_time(client_socket_.get_next_arrival_time());
+  const TimePoint arrival_time = client_socket_.get_next_arrival_time();
+  return arrival_time <= now ? arrival_time : get_client_poll_time(arrival_time);
 }
 
 // As in the runtime, client datagrams wake a worker at most once per interval.
@@ -51,7 +52,7 @@ TimePoint SimulatedWorker::get_client_poll_time(TimePoint arrival_time) const {
 Duration SimulatedWorker::deliver_client_datagrams(TimePoint now) {
   const Duration receive_cost = environment_.options.costs.datagram_receive;
   const TimePoint start_time = cpu_time_;
-  while (client_socket_.get_next_arrival_time() <= now) {
+  while (client_socket_.get_next_arrival_time() <= now && !service_->must_pause_client_input(cpu_time_ - start_time)) {
     SimulatedDatagram datagram = client_socket_.take_datagram();
     if (!process_.conditions.blocks_client_input) {
       cpu_time_ += receive_cost;
