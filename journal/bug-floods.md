@@ -1,4 +1,4 @@
-# Open: floods without a credential
+# Floods without a credential
 
 **Found by** the [review of the tests](test-review-0.3.md) and the work on [unready nodes](unready-nodes.md).
 
@@ -16,9 +16,11 @@ batches. A time limit for the client socket, in both, cut the simulated tick del
 The worker still handed over as a slow machine in 12 of 12 seeds. The limit was not validated on real processes, and was
 not kept.
 
-**Why it is open.**
-Datagrams would have to be filtered by their source in the kernel. For
-connections, some limit must apply, and refusing new ones instead would let idle connections block the API.
+**Fix for datagrams.** While most of the latest datagrams belong to no session, a worker reads clients for at most 0.5 ms, serves
+its peers and its due tasks, and continues at once. The earlier limit had probably been too long: the peers' probes tolerate
+only about 3 ms. A flood above what the worker can read still overflows the socket and drops players' datagrams. Only a filter in front
+of the node prevents that.
 
-**Tests.** `FloodKnownIssueTest.JunkDatagramsMoveNoMatch` and
-`ApiKnownIssueTest.ConnectionSurvivesAFloodBeforeItsFirstRequest`, which are expected to fail.
+**Fix for connections.** The API evicts connections per source address.
+
+**Tests.** `FloodTest.JunkDatagramsMoveNoMatch`, and the API's `ConnectionSurvivesAFloodBeforeItsFirstRequest`.

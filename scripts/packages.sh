@@ -16,7 +16,8 @@ BUILD_PACKAGES=(
 
 # shellcheck disable=SC2034
 TEST_PACKAGES=(
-  clang-format-19 clang-tidy-22 libclang-rt-19-dev libclang-rt-22-dev libc++-19-dev llvm-19
+  clang-format-19 clang-tidy-22 libclang-rt-19-dev libclang-rt-22-dev llvm-19
+  libc++-19-dev libc++abi-19-dev
   git spin
   ethtool iproute2 tayga
   openssl prometheus python3-jsonschema

@@ -70,13 +70,13 @@ check_server_without_aes() {
 scripts/build.sh hockey >/dev/null
 check_server_without_aes
 check_csharp_binding
-for platform in linux-x86_64 linux-arm64 windows-x86_64; do
+for platform in linux-x86_64 linux-x86_64-libcxx linux-arm64 windows-x86_64; do
   scripts/build_client.sh $platform >"$work_directory/build.log" 2>&1 ||
     fail "$(cat "$work_directory/build.log")"
   build_example $platform
 done
 check_standard_cpp
-for platform in linux-x86_64 linux-arm64; do
+for platform in linux-x86_64 linux-x86_64-libcxx linux-arm64; do
   check_library build/client/$platform/lib/libtickwire.so 'libc\.so\.6|libm\.so\.6|ld-linux.*'
 done
 check_library build/client/windows-x86_64/bin/tickwire.dll '(advapi32|kernel32|msvcrt|ws2_32)\.dll'
@@ -87,12 +87,13 @@ wineboot --init >/dev/null 2>&1
 "$root/build/release/bin/hockey" schema --output hockey.schema
 
 run_linux() { exec linux-x86_64/hockey_c_client hockey.schema "$1"; }
+run_libcxx() { exec linux-x86_64-libcxx/hockey_c_client hockey.schema "$1"; }
 # This processor has neither AES-NI nor SSE4.
 run_old_processor() { exec qemu-x86_64 -cpu core2duo linux-x86_64/hockey_c_client hockey.schema "$1"; }
 run_arm64() { exec qemu-aarch64 -L /usr/aarch64-linux-gnu linux-arm64/hockey_c_client hockey.schema "$1"; }
 run_windows() { wine windows-x86_64/hockey_c_client.exe hockey.schema "$1" | stdbuf -oL tr -d '\r'; }
-export -f run_linux run_old_processor run_arm64 run_windows
-for clients in "run_linux run_windows" "run_old_processor run_arm64"; do
+export -f run_linux run_libcxx run_old_processor run_arm64 run_windows
+for clients in "run_linux run_windows" "run_old_processor run_arm64" "run_libcxx run_libcxx"; do
   # shellcheck disable=SC2086  # Each word is a client.
   "$root/tests/packaging/play_through_failover.sh" "$root/build/release/bin/hockey" $clients
 done

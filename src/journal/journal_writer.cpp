@@ -11,6 +11,8 @@ namespace {
 
 // Offsets in a record header have 32 bits.
 constexpr std::uint64_t kMaxSegmentBytes = std::uint64_t{1} << 30;
+// This fraction of the quota is left to the records that a trim writes.
+constexpr std::uint64_t kQuotaReserveDivisor = 8;
 
 // Returns how much of a segment its own records show to be synced, or 0 if it cannot be read.
 std::uint64_t read_synced_size(const FileSystem& files, SegmentIndex index, std::uint64_t salt) {
@@ -87,7 +89,7 @@ Status JournalWriter::commit() {
   } else {
     health_ = has_damaged_log() ? data_loss_ : space;
   }
-  needs_trim_ = status.is_ok() && (has_damaged_log() || is_free_space_low());
+  needs_trim_ = status.is_ok() && (has_damaged_log() || is_free_space_low() || is_quota_reserve_used());
   return status;
 }
 
@@ -281,6 +283,17 @@ bool JournalWriter::is_free_space_low() const {
   const Result<std::uint64_t> free_bytes = files_.get_free_bytes();
   return get_disk_bytes() > options_.quota_bytes ||
          (free_bytes.is_ok() && *free_bytes / 2 < options_.min_free_bytes);
+}
+
+// A trim writes before it frees, so it starts while other segments can still be deleted for it.
+bool JournalWriter::is_quota_reserve_used() const {
+  const auto first = std::ranges::lower_bound(segments_, find_oldest_running_index(), {}, &SegmentFile::index);
+  std::uint64_t needed_bytes = 0;
+  for (const SegmentFile& segment : std::ranges::subrange(first, segments_.end())) {
+    needed_bytes += segment.size;
+  }
+  return segments_.end() - first > 1 &&
+         needed_bytes > options_.quota_bytes - options_.quota_bytes / kQuotaReserveDivisor;
 }
 
 Status JournalWriter::delete_expired_segments() {

@@ -52,7 +52,8 @@ class JournalWriter {
   [[nodiscard]] const Status& get_health() const { return health_; }
   [[nodiscard]] bool is_healthy() const { return health_.is_ok(); }
   // True while disk space is low and an open replica prevents the deletion of the oldest segment. A
-  // new start record of that replica releases the segment. Also true while a log is damaged.
+  // new start record of that replica releases the segment. Also true while a log is damaged, and
+  // while the open replicas need most of the quota.
   [[nodiscard]] bool needs_trim() const { return needs_trim_; }
   // The segments in which earlier runs may have left replicas open. See kEarlierRunsId.
   [[nodiscard]] SegmentRange get_recovery_range() const { return recovery_range_; }
@@ -88,6 +89,7 @@ class JournalWriter {
   [[nodiscard]] std::deque<SegmentFile>::const_iterator find_deletion_candidate() const;
   [[nodiscard]] Status check_free_space() const;
   [[nodiscard]] bool is_free_space_low() const;
+  [[nodiscard]] bool is_quota_reserve_used() const;
   // Returns an error if the disk is still short of space, or a deletion failed.
   Status delete_expired_segments();
 

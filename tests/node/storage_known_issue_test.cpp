@@ -1,11 +1,9 @@
-// An open bug of the journal's quota.
+// The journal's quota while a running match needs the oldest segment.
 #include "node/archive_fixture.h"
 #include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
-
-using StorageKnownIssueTest = ArchiveTest;
 
 std::uint64_t sum_segment_bytes(SimulatedNode& node) {
   const std::vector<SegmentFile> segments = *list_segments(node.get_disk());
@@ -16,24 +14,43 @@ std::uint64_t sum_segment_bytes(SimulatedNode& node) {
   return total_bytes;
 }
 
+constexpr std::uint64_t kQuotaBytes = 1 << 20;
+
+class StorageQuotaTest : public ArchiveTest {
+ protected:
+  // Returns the largest size of a journal whose only match has saved about `event_bytes`.
+  std::uint64_t measure_peak_bytes(std::uint64_t event_bytes) {
+    start_cluster({.cluster = {.node_count = 3},
+                   .journal = {.segment_bytes = kQuotaBytes / 8, .quota_bytes = kQuotaBytes}});
+    MatchSpec spec = make_test_spec("m");
+    spec.allows_fault_injection = true;
+    call<MatchStatus>(CreateMatchRequest{spec});
+    SimulatedNode& node = cluster->get_node(0);
+    while (sum_segment_bytes(node) < event_bytes && !HasFailure()) {
+      call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(1000)});
+    }
+    std::uint64_t peak_bytes = 0;
+    for (int step = 0; step < max_step_count; ++step) {
+      cluster->run_for(5ms);
+      peak_bytes = std::max(peak_bytes, sum_segment_bytes(node));
+    }
+    EXPECT_GT(list_segments(node.get_disk())->front().index, 1U);
+    return peak_bytes;
+  }
+
+  int max_step_count = 40'000;
+};
+
+using StorageKnownIssueTest = StorageQuotaTest;
+
+TEST_F(StorageQuotaTest, JournalKeepsItsQuotaIfTheEventsFitTheReserve) {
+  max_step_count = 60'000;
+  EXPECT_LE(measure_peak_bytes(kQuotaBytes / 16), kQuotaBytes);
+}
+
 // A trim writes all events again before the old segments can be deleted.
 TEST_F(StorageKnownIssueTest, JournalKeepsAQuotaThatItsEventsFit) {
-  constexpr std::uint64_t kQuotaBytes = 1 << 20;
-  start_cluster({.cluster = {.node_count = 3},
-                 .journal = {.segment_bytes = kQuotaBytes / 8, .quota_bytes = kQuotaBytes}});
-  MatchSpec spec = make_test_spec("m");
-  spec.allows_fault_injection = true;
-  call<MatchStatus>(CreateMatchRequest{spec});
-  SimulatedNode& node = cluster->get_node(0);
-  while (sum_segment_bytes(node) < kQuotaBytes * 3 / 4 && !HasFailure()) {
-    call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(1000)});
-  }
-  std::uint64_t peak_bytes = 0;
-  for (int step = 0; step < 40000; ++step) {
-    cluster->run_for(5ms);
-    peak_bytes = std::max(peak_bytes, sum_segment_bytes(node));
-  }
-  ASSERT_GT(list_segments(node.get_disk())->front().index, 1U);
+  const std::uint64_t peak_bytes = measure_peak_bytes(kQuotaBytes * 3 / 4);
   expect_known_failure([&] { EXPECT_LE(peak_bytes, kQuotaBytes + kQuotaBytes / 8); });
 }
 
