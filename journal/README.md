@@ -206,7 +206,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A drain ended with status 142 if nothing read the log](bug-blocked-log-at-exit.md)
 - [`doctor` passed with files that the node could not read](bug-doctor-as-root.md)
 - [Open: a burst of creations delays running matches](bug-creation-burst.md)
-- [Open: floods without a credential](bug-floods.md)
+- [Floods without a credential](bug-floods.md)
 - [A client froze after a change of its address or IP family](bug-client-frozen-after-path-change.md)
 - [A player who had left, or was refused, kept a seat](bug-seat-of-absent-player.md)
 - [Spectators could not send commands](bug-spectator-command.md)
@@ -332,7 +332,11 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A gap in the snapshots was forgotten when the rate limit fell to 20](bug-gap-before-minimum-rate.md)
 - [Obsolete writes can commit after a restore of etcd](bug-stale-write-after-restore.md)
 - [A match depends on its last other machine even if that is throttled](bug-throttled-last-peer.md)
-- [Late replication can take clients of an unloaded worker below 20 snapshots per second](bug-late-replication-at-full-rate.md)
+- [Late replication took clients of an unloaded worker below 20 snapshots per second](bug-late-replication-at-full-rate.md)
+- [A client whose clock ran 2.5% fast stopped interpolating](bug-client-clock-rate.md)
+- [An event that was lost in an outage waited for the next tick](bug-event-after-outage.md)
+- [A destroyed `UdpClient` kept its seat after one burst of loss](bug-closing-in-an-outage.md)
+- [Open: views stall on a lossy link that barely carries the world's changes](bug-marginal-link.md)
 - [A partitioned zone that reached etcd took matches from healthy replicas](bug-partitioned-zone-with-etcd.md)
 - [Some nodes did not ask the workers from before a loss of keys](bug-forgotten-retained-workers.md)
 - [A drain never ended while its target kept restarting](bug-drain-with-restarting-target.md)

@@ -13,7 +13,8 @@ less after a power loss. Without a trim the frames grow without bound, and refus
 A fix needs a log format that refers to events outside the segments, which was not built. No data is lost by this bug.
 
 **Partial fix.** A trim now starts when the open logs take seven eighths of the quota, and not when the quota is already exceeded.
-The quota then holds while the events fit in the last eighth, which is 2 GiB by default. A match that is trimmed loses its early
+The quota then holds while the events fit in the last eighth, which is 2 GiB by default. In the new test the peak falls from 1,095,992 bytes
+to just below the quota of 1,048,576. A match that is trimmed loses its early
 ticks up to an eighth sooner. A reserve of one half would cover more events, but halve the time for which a match can be replayed.
 
 **Tests.** `StorageQuotaTest`, and `StorageKnownIssueTest`, expected to fail.

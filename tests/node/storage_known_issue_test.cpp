@@ -45,7 +45,7 @@ using StorageKnownIssueTest = StorageQuotaTest;
 
 TEST_F(StorageQuotaTest, JournalKeepsItsQuotaIfTheEventsFitTheReserve) {
   max_step_count = 60'000;
-  EXPECT_LE(measure_peak_bytes(kQuotaBytes / 16), kQuotaBytes);
+  EXPECT_LE(measure_peak_bytes(kQuotaBytes / 8), kQuotaBytes);
 }
 
 // A trim writes all events again before the old segments can be deleted.
