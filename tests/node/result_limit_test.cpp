@@ -5,15 +5,7 @@
 namespace tickwire::test {
 namespace {
 
-class ResultLimitTest : public ResultTest {
- protected:
-  void set_member_conditions(const NodeConditions& conditions) {
-    for (const ReplicaEndpoint& member :
-         {match.primary, match.standbys.at(0), match.standbys.at(1)}) {
-      get_node(member).set_conditions(conditions);
-    }
-  }
-};
+using ResultLimitTest = ResultTest;
 
 TEST_F(ResultLimitTest, IdStaysTakenInRecoveryModeIfTheStoreIsLostWhileItsHoldersAreDown) {
   play_match();
