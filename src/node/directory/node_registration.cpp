@@ -151,6 +151,8 @@ void NodeRegistration::write_record() {
         StoreHeartbeat{own_record_.get_name(), run_id, encode_node_record(own_record_),
                        kCyclesPerTimeToLive * get_cycle_interval()},
         finish);
+  } else if (stored_sequence_ != own_record_.sequence) {
+    context_.store.submit(StoreDeregisterNode{own_record_.get_name(), run_id}, finish);
   } else {
     finish_cycle({});
   }

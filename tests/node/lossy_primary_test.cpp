@@ -1,11 +1,10 @@
 // A primary whose machine drops a part of its input, without a queue that would show as a delay.
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
 
-class LossyPrimaryKnownIssueTest : public ClusterTest {
+class LossyPrimaryTest : public ClusterTest {
  protected:
   // The primary's input is dropped for `drop_time` and passes for `pass_time`, in turn, as behind a
   // policer. Returns the views of a client in the fifth second of that fault.
@@ -30,7 +29,7 @@ class LossyPrimaryKnownIssueTest : public ClusterTest {
 };
 
 // Whether a standby takes over depends on the phase of the drops, so this tries several periods.
-TEST_F(LossyPrimaryKnownIssueTest, PrimaryThatCannotSendTheMinimumRateIsReplaced) {
+TEST_F(LossyPrimaryTest, PrimaryThatCannotSendTheMinimumRateIsReplaced) {
   int failure_count = 0;
   for (Duration drop_time = 45ms; drop_time <= 85ms; drop_time += 5ms) {
     for (const Duration pass_time : {5ms, 10ms, 15ms}) {
@@ -38,7 +37,7 @@ TEST_F(LossyPrimaryKnownIssueTest, PrimaryThatCannotSendTheMinimumRateIsReplaced
       failure_count += is_rate_too_low && count_events(NodeEventKind::kPrimaryChanged) == 0 ? 1 : 0;
     }
   }
-  expect_known_failure([&] { EXPECT_EQ(failure_count, 0); });
+  EXPECT_EQ(failure_count, 0);
 }
 
 }  // namespace
