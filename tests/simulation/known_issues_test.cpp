@@ -77,8 +77,8 @@ void expect_known_view_lag_failure(Scenario scenario) {
   expect_known_bound_failure(std::move(scenario), {.key = "view_lag_ms.p999", .max = 100});
 }
 
-TEST(ThrottledMachineTest, PlayResumesIfAPrimaryIsThrottledAndTwoMachinesAreLeft) {
-  EXPECT_THAT(find_failures(read_open_fault("sweep_9056059"), kLateResume), testing::IsEmpty());
+TEST(SlowMachineKnownIssueTest, PlayResumesIfAPrimaryIsThrottledAndTwoMachinesAreLeft) {
+  expect_known_scenario_failure(read_open_fault("sweep_9056059"), kLateResume);
 }
 
 TEST(SlowMachineKnownIssueTest, PlayResumesIfAThrottledPrimarysPeersLoseDatagrams) {

@@ -43,6 +43,8 @@ struct KeyCheckRequested {};
 
 // Any thread of the node, including the control plane, may send this to the control plane if the
 // list seems to lack a node. The refreshes are rate-limited.
-struct NodeListRefreshRequested {};
+struct NodeListRefreshRequested {
+  std::string restarted_node{};  // If set, the list has workers of an earlier run of this node.
+};
 
 }  // namespace tickwire

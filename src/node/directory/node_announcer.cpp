@@ -57,6 +57,12 @@ void NodeAnnouncer::announce_record(std::function<void()> finish) {
       });
 }
 
+void NodeAnnouncer::query_node(const NodeRecord& node) {
+  if (const WorkerId id = node.control_plane.id; queried_ids_.insert(id).second) {
+    call_peer(node.control_plane, [this, id](bool /*has_answered*/) { queried_ids_.erase(id); });
+  }
+}
+
 void NodeAnnouncer::call_peer(const WorkerEndpoint& peer, const Callback<bool>& finish) {
   context_.rpc.call(peer, ExchangeRecordsRequest{encode_node_record(own_record_)},
                     {kAnnouncementTimeout},

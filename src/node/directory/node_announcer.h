@@ -1,6 +1,8 @@
 // Exchanges records directly with other nodes. That is faster than the store, and works without it.
 #pragma once
 
+#include <set>
+
 #include "node/services/node_list.h"
 #include "node/services/service_context.h"
 
@@ -16,6 +18,8 @@ class NodeAnnouncer {
   // Sends the own record to a bounded number of the listed nodes that have not confirmed it,
   // preferring those that do not know this run. Then calls `finish`, if it is set.
   void announce_record(std::function<void()> finish = {});
+  // Exchanges records with the current run of `node`, unless such a call is pending.
+  void query_node(const NodeRecord& node);
 
  private:
   void call_peer(const WorkerEndpoint& peer, const Callback<bool>& finish);
@@ -24,6 +28,7 @@ class NodeAnnouncer {
   ServiceContext& context_;
   const NodeRecord& own_record_;
   Callback<NodeRecord> handle_record_;
+  std::set<WorkerId> queried_ids_;
   std::map<WorkerId, std::uint64_t> confirmed_sequences_;  // By the id of the peer's control plane.
 };
 

@@ -97,7 +97,11 @@ class NodeDirectory::Implementation {
     });
     context_.messages.subscribe<KeyCheckRequested>(
         [this](const KeyCheckRequested&) { key_monitor_.request_check(); });
-    context_.messages.subscribe<NodeListRefreshRequested>([this](const NodeListRefreshRequested&) {
+    context_.messages.subscribe<NodeListRefreshRequested>([this](const NodeListRefreshRequested& request) {
+      if (const NodeRecord* const node = context_.nodes->find_node(request.restarted_node);
+          node != nullptr && has_joined_) {
+        announcer_.query_node(*node);
+      }
       if (is_store_available_) {
         registration_.request_cycle();
       }
@@ -163,7 +167,7 @@ class NodeDirectory::Implementation {
   // Without the store, the saved list names the peers, and only announcements reach them.
   void run_maintenance() {
     update_own_load();
-    if (!has_joined_ && has_saved_list_ && !registration_.is_name_taken()) {
+    if (!has_joined_ && knows_peers_ && !registration_.is_name_taken()) {
       join_cluster();
     } else if (!is_store_available_ && context_.get_now() >= next_outage_announcement_time_) {
       next_outage_announcement_time_ = context_.get_now() + kOutageAnnouncementInterval;
@@ -174,6 +178,7 @@ class NodeDirectory::Implementation {
 
   void merge_peer_record(NodeRecord record) {
     if (record.get_name() != own_record_.get_name()) {
+      knows_peers_ = true;
       table_.merge_record(std::move(record), context_.get_now());
       update_list();
     }
@@ -205,7 +210,7 @@ class NodeDirectory::Implementation {
     context_.archive.submit(
         [](ArchiveStore& archive) { return read_node_list_file(archive.get_files()); },
         [this](Result<std::vector<NodeRecord>> records) {
-          has_saved_list_ = records.is_ok();
+          knows_peers_ |= records.is_ok();
           if (records.is_ok()) {
             for (NodeRecord& record : *records) {
               table_.merge_record(std::move(record), TimePoint::min());
@@ -264,8 +269,8 @@ class NodeDirectory::Implementation {
   TimePoint next_room_announcement_time_ = TimePoint::min();
   TimePoint next_outage_announcement_time_ = TimePoint::min();
   TimePoint next_publication_time_ = TimePoint::min();
-  bool has_joined_ = false;  // The node knows its peers, from the store or from the disk.
-  bool has_saved_list_ = false;
+  bool has_joined_ = false;
+  bool knows_peers_ = false;  // From the saved list, or because one has called.
   bool has_key_mismatch_ = false;
   bool is_unlisted_ = false;  // From a key mismatch until its end has been announced.
   bool was_registered_ = false;

@@ -106,7 +106,7 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
     } else if (report.is_ok() && !report->is_eligible) {
       ineligible_node_ = nodes_->find_node(target.worker->node);
     } else if (report.get_status().get_code() == StatusCode::kNotFound) {
-      context_.messages.send_to_control_plane(NodeListRefreshRequested{});
+      context_.messages.send_to_control_plane(NodeListRefreshRequested{target.worker->node});
     }
     answer_count_ += report.is_ok() ? 1 : 0;
     if (round != round_ || pending_probe_count_ == 0) {

@@ -31,9 +31,12 @@ bool is_replica_loss(const Fault& fault, const Scenario& /*scenario*/) {
   return takes_replicas(fault.action);
 }
 
-bool disables_voters(const Fault& fault, const Scenario& scenario) {
-  return takes_replicas(fault.action) ||
-         (fault.action == FaultAction::kSlowNetwork && disables_replicas(fault, scenario));
+bool is_throttle(const Fault& fault, const Scenario& scenario) {
+  return fault.action == FaultAction::kSlowNetwork && disables_replicas(fault, scenario);
+}
+
+bool is_loss_or_throttle(const Fault& fault, const Scenario& scenario) {
+  return is_replica_loss(fault, scenario) || is_throttle(fault, scenario);
 }
 
 bool ends_process(const Fault& fault, const Scenario& /*scenario*/) {
@@ -147,11 +150,11 @@ bool has_lost_majority(const RunState& state, std::span<const PlacedReplica> vot
 
 // One of two voters decides alone once the other's node has restarted, but not before.
 bool was_one_of_two_down(const RunState& state, std::span<const PlacedReplica> voters,
-                         const TimeInterval& interval) {
+                         const TimeInterval& interval, FaultFilter filter) {
   return voters.size() == 2 && std::ranges::any_of(voters, [&](const PlacedReplica& voter) {
            return std::ranges::any_of(state.faults.get_faults(voter.node_index),
                                       [&](const AppliedFault& applied) {
-                                        return disables_voters(applied.fault, state.scenario) &&
+                                        return filter(applied.fault, state.scenario) &&
                                                applied.interval.overlaps(interval);
                                       });
          });
@@ -170,11 +173,12 @@ bool holds_for_any_voters(const RunState& state, const TrackedMatch& match,
   return false;
 }
 
-bool had_no_quorum(const RunState& state, const TrackedMatch& match, const TimeInterval& interval) {
+bool had_no_quorum(const RunState& state, const TrackedMatch& match, const TimeInterval& interval,
+FaultFilter filter = is_replica_loss) {
   return holds_for_any_voters(state, match, interval,
                               [&](Members voters, const TimeInterval& part) {
-                                return has_lost_majority(state, voters, part, disables_voters) ||
-                                       was_one_of_two_down(state, voters, part);
+                                return has_lost_majority(state, voters, part, filter) ||
+                                       was_one_of_two_down(state, voters, part, filter);
                               });
 }
 
@@ -193,7 +197,7 @@ bool has_lost_all_replicas(const RunState& state, const TrackedMatch& match,
   return holds_in_any_configuration(
       match, interval, [&](Members replicas, const TimeInterval& part) {
         return std::ranges::all_of(replicas, [&](const PlacedReplica& replica) {
-          return part.overlaps_any(list_hits(state, replica, disables_voters));
+          return part.overlaps_any(list_hits(state, replica, is_replica_loss));
         });
       });
 }
@@ -448,11 +452,13 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
   const TrackedMatch& match = *incident.match;
   const TimeInterval& interval = incident.interval;
   const bool has_ended = may_have_ended(match, interval.end);
-  // After its last tick a match sends no snapshot, and its clients wait until the end is decided.
+  // After its last tick a match sends no snapshot, and its clients wait until the end is saved
+  // on two machines, and decided.
   const bool has_ended_on_request =
       (has_ended && !match.has_ended_early) ||
       (match.end_request_time < interval.end &&
-       had_no_quorum(state, match, extend_start(interval, kPrimaryFaultTimeout)));
+       (had_no_quorum(state, match, extend_start(interval, kPrimaryFaultTimeout)) ||
+        count_usable_machines(state, extend_start(interval, kPrimaryFaultTimeout)) < 2));
   switch (incident.kind) {
     case Incident::Kind::kOverloadRefusal:
       return (state.options.is_cluster_external
@@ -513,9 +519,20 @@ std::string_view find_known_issue(const RunState& state, const Incident& inciden
       was_waiting_for_game_load(state, match, interval)) {
     return "PlayResumesIfThePrimaryFailsWhileItsNewStandbyLoads";
   }
-  return incident.kind == kRateMissed &&
-                 had_fault_of_only_standby(state, match, interval, is_severe_slowdown)
-             ? "SlowOnlyStandbyIsReplaced"
+  if (incident.kind == kRateMissed &&
+      had_fault_of_only_standby(state, match, interval, is_severe_slowdown)) {
+    return "SlowOnlyStandbyIsReplaced";
+  }
+  const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
+  if ((incident.kind != kResumeMissed && incident.kind != kRateMissed) ||
+      !had_primary_fault(state, match, extended, is_throttle)) {
+    return {};
+  }
+  if (had_no_quorum(state, match, extended, is_loss_or_throttle)) {
+    return "PlayResumesIfAPrimaryIsThrottledAndTwoMachinesAreLeft";
+  }
+  return state.scenario.cluster.link_loss_percent > 0
+             ? "PlayResumesIfAThrottledPrimarysPeersLoseDatagrams"
              : "";
 }
 

@@ -12,6 +12,7 @@ struct DataLosses {
   std::vector<TimePoint> store_loss_times{};  // Of its restores, and of the deletions of rows.
   bool has_stale_disk = false;
   bool has_lost_disk = false;
+  bool has_reused_id = false;  // A request reaches only one of the matches with that id.
 };
 
 // Describes the first wrong answer for each match. `disks` supply the game's result.

@@ -35,14 +35,18 @@ Status poll_until_ok(SimulatedCluster& cluster, const std::function<Status(int)>
   }
 }
 
-// True if the processes of a majority of the match's voters have ended. A restarted node proves
-// that to the other of two voters, which then decides alone.
-bool has_lost_voter_majority(SimulatedCluster& cluster, const MatchConfig& config) {
-  const auto live_count = static_cast<std::size_t>(
-      std::ranges::count_if(config.list_voters(), [&](const VoterEndpoint& voter) {
-        return cluster.find_node(voter.worker.node).has_worker(voter.worker.id);
-      }));
-  return config.count_voters() == 2 ? live_count == 0 : !config.is_majority(live_count);
+// True if the match's voters whose processes still run are no quorum. A restarted node proves
+// its voter's end to the other of two replicas, which then decides alone.
+bool has_lost_quorum(SimulatedCluster& cluster, const MatchConfig& config) {
+  std::size_t replica_count = 0;
+  std::size_t witness_count = 0;
+  for (const VoterEndpoint& voter : config.list_voters()) {
+    if (cluster.find_node(voter.worker.node).has_worker(voter.worker.id)) {
+      ++(config.has_member(voter.id) ? replica_count : witness_count);
+    }
+  }
+  return config.count_voters() == 2 ? replica_count == 0
+                                    : !config.is_quorum(replica_count, witness_count);
 }
 
 // The store also lists the matches that repeated creations without an id have left unused.
@@ -72,7 +76,7 @@ Status end_running_matches(SimulatedCluster& cluster, const PlayerRecord& player
       continue;
     }
     cluster.call_node(node_index, EndMatchRequest{match_id});
-    if (accepts_unresolved && has_lost_voter_majority(cluster, record.config)) {
+    if (accepts_unresolved && has_lost_quorum(cluster, record.config)) {
       const ControlResponse response = cluster.call_node(node_index, GetMatchRequest{match_id});
       if (const auto* const match = std::get_if<MatchStatus>(&response.body);
           match != nullptr && match->summary.phase == MatchPhase::kUnresolved) {
@@ -145,7 +149,7 @@ std::vector<std::string> check_results(SimulatedCluster& cluster, const ClusterS
     return poll_until_ok(cluster, [&](int node_index) {
       TICKWIRE_RETURN_IF_ERROR(
           end_running_matches(cluster, players, node_index, accepts_unresolved));
-      return find_primary(cluster, section);
+      return losses.has_reused_id ? Status() : find_primary(cluster, section);
     });
   };
   // The first pass gives outcome recovery its time.

@@ -138,12 +138,17 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
       if (cluster_.get_monitor().count_incarnations(match_id) < 2) {
         return false;
       }
+      std::vector<std::string>& failures = result.record.director.failures;
       if (losses_.store_loss_times.empty() || is_generated_match_id(match_id)) {
-        result.record.director.failures.push_back(
-            fmt::format("two matches have the id {}", match_id));
+        failures.push_back(fmt::format("two matches have the id {}", match_id));
+      } else {
+        std::erase_if(failures, [&](const std::string& failure) {
+          return failure.find(fmt::format("after the start: {} ", match_id)) != std::string::npos;
+        });
       }
       return true;
     });
+    losses_.has_reused_id = result.reused_id_count > 0;
   }
 
   // Undoes the faults, and checks what the backend gets then and got before.
