@@ -1,5 +1,6 @@
 // An acknowledgement covers only the revision of the result that the backend has read.
 #include "node/result_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -126,6 +127,15 @@ TEST_P(ServedRangeAfterRestoreTest, CopyWithTheEndIsAcknowledgedIfItsResultWasRe
 }
 
 INSTANTIATE_TEST_SUITE_P(FullStates, ServedRangeAfterRestoreTest, testing::Bool());
+
+using UnrecordedReadKnownIssueTest = ServedRangeAfterRestoreTest;
+
+TEST_P(UnrecordedReadKnownIssueTest, AcknowledgementWithoutARevisionCoversNoUnreadEvent) {
+  const Status status = get_error(AcknowledgeResultRequest{"m"}, node_index);
+  expect_known_failure([&] { EXPECT_EQ(status.get_code(), StatusCode::kFailedPrecondition); });
+}
+
+INSTANTIATE_TEST_SUITE_P(FullStore, UnrecordedReadKnownIssueTest, testing::Values(true));
 
 using FullStoreResultTest = ResultTest;
 

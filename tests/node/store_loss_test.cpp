@@ -57,7 +57,7 @@ TEST_F(StoreLossTest, StaleCopyDoesNotAbortAMatchWhoseCompleteCopyIsOnARunningNo
   cluster->run_for(85s);
   get_store_data().delete_match("m");
   stale_node.restart();
-  ASSERT_TRUE(cluster->run_until([&] { return has_record() && read_record().is_final(); }, 90s));
+  ASSERT_TRUE(cluster->run_until([&] { return has_record() && read_record().is_final(); }, 10s));
   EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
 }
 
