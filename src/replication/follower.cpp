@@ -82,6 +82,14 @@ void Follower::send_range(LogRange range, ByteSpan hints, bool is_last, TimePoin
   send_stream_message(range.offset, bytes, hints, is_last, now);
 }
 
+// A sealed standby refuses the slice. Silence or a backlog may mean that slices fill a throttled
+// link, and the answer to an empty probe names the missing ranges anyway.
+bool Follower::should_probe_with_slice() const {
+  const Duration max_backlog = state_->options.failure_timeout + smoothed_round_trip_;
+  return !progress_.seal_time && !is_silent() &&
+         progress_.held_tick + state_->count_ticks(max_backlog) >= state_->log.get_last_tick();
+}
+
 void Follower::send_probe(TimePoint now) {
   if (phase_ != Phase::kStreaming) {
     state_->send(endpoint_, SeedQuery{}, kAnyRevision);
@@ -89,8 +97,7 @@ void Follower::send_probe(TimePoint now) {
     return;
   }
   const LogOffset offset = acknowledged_offset_.value_or(sent_offset_);
-  // A sealed standby refuses the slice, which would only occupy a link that may be throttled.
-  const std::size_t size = progress_.seal_time ? 0 : sent_offset_ - offset;
+  const std::size_t size = should_probe_with_slice() ? sent_offset_ - offset : 0;
   send_range({offset, size > kMaxSliceBytes ? kBulkSliceBytes : size}, {}, /*is_last=*/true, now);
 }
 
@@ -147,8 +154,11 @@ void Follower::update_liveness(TimePoint now) {
   // During a local queue, wait up to kMaxLag: replacing the standby would not help, and the new
   // standby's seed would lengthen the queue. A background spare gets as long, because a large
   // seed stalls its worker, and its replacement would start from the beginning.
+  // So does a candidate's spare on the stalled primary's worker, which is the last one left.
+  const bool is_last_resort = term_ == 0 && endpoint_.worker.id == state_->config.primary.worker.id;
   if (now >= state_->pause_detector.get_grace_end() && silence >= timeout + smoothed_round_trip_ &&
-      (silence >= kMaxLag || !(state_->host.has_local_queue() || is_background_spare()))) {
+      (silence >= kMaxLag ||
+       !(state_->host.has_local_queue() || is_background_spare() || is_last_resort))) {
     liveness_ = PeerLiveness::kSilent;
   } else if (silence > timeout / 2 + smoothed_round_trip_) {
     liveness_ = PeerLiveness::kOverdue;
@@ -221,7 +231,7 @@ TimePoint Follower::get_probe_time() const {
     interval = std::min(interval, timeout * (1 << unanswered_probe_count_));
     const bool needs_redundancy =
         state_->options.tick_rate <= kMaxRedundantTickRate || send_time_ < redundancy_end_time_;
-    if (needs_redundancy && !is_lost() &&
+    if (needs_redundancy && !is_lost() && should_probe_with_slice() &&
         acknowledged_offset_.value_or(sent_offset_) < sent_offset_) {
       interval = std::min(interval, kRedundantSliceInterval);
     }
@@ -266,6 +276,7 @@ void Follower::handle_ack(const AckMessage& ack, Revision revision, TimePoint no
   record_round_trip(ack.sequence, now);
   if (ack.sequence > answered_sequence_ + 1) {
     redundancy_end_time_ = now + kRedundancyTimeAfterLoss;
+    state_->stream_loss_time = now;
   }
   answered_sequence_ = std::max(answered_sequence_, ack.sequence);
   known_revision_ = std::max(known_revision_, revision);

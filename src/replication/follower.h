@@ -124,6 +124,7 @@ class Follower {
   enum class Phase : std::uint8_t { kQuerying, kLoadingGame, kAwaitingSeed, kSeeding, kStreaming };
 
   void update_seeding(TimePoint now);
+  [[nodiscard]] bool should_probe_with_slice() const;
   void update_liveness(TimePoint now);
   void detect_blocking(TimePoint now);
   [[nodiscard]] LogOffset get_window_end() const;

@@ -102,6 +102,7 @@ void Reconfiguration::update(TimePoint now) {
   proposal.term += is_reelection ? 1 : 0;
   proposal.standbys = std::move(standbys);
   proposal.min_tick = min_tick;
+  state_.retain_third_voter(proposal, now);
   state_.host.report_proposal(proposal,
                               fmt::format("proposing term {} with {} of {} standbys", proposal.term,
                                           proposal.standbys.size(), proposal.standby_count));

@@ -5,6 +5,8 @@
 namespace tickwire::replication {
 namespace {
 
+constexpr Duration kLossLifetime = 1s;
+constexpr Duration kMaxRetainedSilence = 5s;
 constexpr Duration kLinkTimeout = 10s;
 
 }  // namespace
@@ -31,6 +33,19 @@ void ReplicaState::send(const ReplicaEndpoint& destination, const MessageBody& b
   }
   encode_message(message, message_buffer_);
   host.send_message(destination, message_buffer_);
+}
+
+void ReplicaState::retain_third_voter(MatchConfig& proposal, TimePoint now) {
+  if (stream_loss_time < now - kLossLifetime && !rank.is_slow && !host.has_local_queue()) {
+    return;
+  }
+  for (const VoterMonitor::Peer& peer : channel.get_monitor().get_peers()) {
+    if (proposal.count_voters() == 2 && !peer.is_gone && peer.unanswered_since &&
+        now - *peer.unanswered_since < kMaxRetainedSilence &&
+        peer.endpoint.worker.machine != proposal.standbys.front().worker.machine) {
+      proposal.witnesses.push_back(peer.endpoint);
+    }
+  }
 }
 
 void ReplicaState::propose_end_when_linked(TimePoint now) {

@@ -35,6 +35,9 @@ class ReplicaState {
   // Adopts `first_config` as revision 1 once the host has registered it, or sets
   // `registration_status`. Only the first call has an effect.
   void register_match(const MatchConfig& first_config);
+  // If `proposal` has two voters while this primary's link loses messages, lists a silent voter of
+  // the current record as its witness. The standby could otherwise not take over without this link.
+  void retain_third_voter(MatchConfig& proposal, TimePoint now);
   // Refuses the frames of `term` and of all earlier terms from now on.
   void seal(Term term);
   // Does nothing unless `tick` is past replicated_tick.
@@ -85,6 +88,7 @@ class ReplicaState {
   Tick durable_tick = 0;
   Tick replicated_tick = 0;
   TimePoint release_time;  // When replicated_tick last advanced.
+  TimePoint stream_loss_time = TimePoint::min();  // When a follower last skipped an answer.
   Tick saved_tick = 0;
   Tick trim_tick = 0;
   Tick seed_tick = 0;

@@ -30,7 +30,9 @@ void WitnessSelector::repair_witnesses(TimePoint now) {
   }
   checked_revision_ = state_.revision;
   MatchConfig proposal = state_.config;
-  if (!select_witnesses(proposal, now)) {
+  const bool is_selected = select_witnesses(proposal, now);
+  state_.retain_third_voter(proposal, now);
+  if (!is_selected) {
     check_time_ = wait_end_time_;
   } else if (proposal.witnesses == state_.config.witnesses) {
     const bool is_complete =

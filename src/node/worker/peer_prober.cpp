@@ -150,8 +150,9 @@ bool PeerProber::can_attribute_latency() const {
   return has_two_answering_peers() || peer_report_time_ > context_.get_now() - kAnswerLifetime;
 }
 
+// Once the slowness is confirmed, frequent rounds would only fill a throttled link.
 bool PeerProber::needs_frequent_rounds() const {
-  return can_attribute_latency() && context_.peer_delay.needs_probes(context_.get_now());
+  return can_attribute_latency() && !context_.peer_delay.is_slow() && context_.peer_delay.needs_probes(context_.get_now());
 }
 
 void PeerProber::record_simulation(Duration duration) {
