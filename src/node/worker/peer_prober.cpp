@@ -131,6 +131,7 @@ void PeerProber::handle_response(Round& round, const Result<ProbeResponse>& resp
   if (std::exchange(round.is_finished, true)) {
     return;
   }
+  were_rounds_overlapping_ = now - round.start_time > kRoundIntervalWhenSuspected;
   if (is_answered) {
     record_sample(round);
   } else if (can_attribute_latency()) {
@@ -150,9 +151,9 @@ bool PeerProber::can_attribute_latency() const {
   return has_two_answering_peers() || peer_report_time_ > context_.get_now() - kAnswerLifetime;
 }
 
-// Once the slowness is confirmed, frequent rounds would only fill a throttled link.
+// Once the slowness is confirmed, overlapping rounds would only fill a throttled link.
 bool PeerProber::needs_frequent_rounds() const {
-  return can_attribute_latency() && !context_.peer_delay.is_slow() && context_.peer_delay.needs_probes(context_.get_now());
+  return can_attribute_latency() && !(context_.peer_delay.is_slow() && were_rounds_overlapping_) && context_.peer_delay.needs_probes(context_.get_now());
 }
 
 void PeerProber::record_simulation(Duration duration) {

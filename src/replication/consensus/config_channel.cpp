@@ -26,6 +26,17 @@ void ConfigChannel::handle_message(const VoterMessage& message, TimePoint now) {
   if (proposer_) {
     proposer_->handle_message(message, now);
   }
+  // Rule P9. The proposer's voter has accepted first, so a successor may complete the quorum.
+  if (const auto* const request = std::get_if<AcceptRequest>(&message.body);
+      request != nullptr && request->value.primary.id == voter_.get_id() &&
+      !request->value.is_final() && is_current() && message.revision == revision_ &&
+      voter_.get_accepted_ballot() == request->ballot &&
+      monitor_.has_quorum(/*counts_self=*/true, [&](const VoterMonitor::Peer& peer) {
+        return peer.endpoint.id == request->ballot.proposer;
+      })) {
+    announce_decision(request->value, now);
+    follow_voter(now);
+  }
 }
 
 void ConfigChannel::update(TimePoint now) {

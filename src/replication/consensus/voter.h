@@ -93,6 +93,7 @@ class Voter {
   // it, so that it outlives those voters. It may exceed the revision of this voter's record.
   [[nodiscard]] Revision get_linked_revision() const { return linked_revision_; }
   [[nodiscard]] Ballot get_promised_ballot() const { return promised_ballot_; }
+  [[nodiscard]] Ballot get_accepted_ballot() const { return accepted_ballot_; }
   [[nodiscard]] bool has_accepted_value() const { return accepted_value_.has_value(); }
   [[nodiscard]] VoterStatus get_status(TimePoint now) const;
   // When the voter last had a request from another voter, or else when it was constructed.
