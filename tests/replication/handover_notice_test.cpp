@@ -7,7 +7,7 @@ namespace {
 
 TEST(HandoverNoticeTest, LostNoticesCauseNoTakeover) {
   for (const int expected_loss_count : {1, 3}) {
-    RunningMatch match({.standby_count = 1});
+    RunningMatch match;  // Of five voters, the primary and the successor are no quorum.
     match.run_for(1s);
     const ReplicaId successor_id = match.config.standbys[0].id;
     // No voter may tell the successor.
@@ -31,6 +31,21 @@ TEST(HandoverNoticeTest, LostNoticesCauseNoTakeover) {
     EXPECT_EQ(match.count_events(ReplicaEventKind::kTakeoverStarted), 0) << match.describe_state();
     EXPECT_EQ(match.config.primary.id, successor_id);
   }
+}
+
+TEST(HandoverNoticeTest, OnlyStandbyLeadsAfterTheAcceptRequestAlone) {
+  RunningMatch match({.standby_count = 1});
+  match.run_for(1s);
+  const ReplicaId successor_id = match.config.standbys[0].id;
+  match.voter_message_hook = [&](const VoterMessage& message) {
+    EXPECT_FALSE(std::holds_alternative<PrepareRequest>(message.body));
+    return !std::holds_alternative<AcceptedReply>(message.body);
+  };
+  match.get_primary().replica.request_handover(
+      {successor_id, HandoverReason::kSlowMachine, match.now + 3s}, match.now);
+  EXPECT_TRUE(match.wait_for_event(ReplicaEventKind::kPrimaryChanged));
+  EXPECT_EQ(match.count_events(ReplicaEventKind::kTakeoverStarted), 0);
+  EXPECT_EQ(match.config.primary.id, successor_id);
 }
 
 }  // namespace
