@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::size_t kMaxBytes = 1 << 15;
 
-// Two replicas of one match; the second is seeded at tick 10.
+// Two replicas of one match; the second is seeded at tick 10. Two voters have entries.
 std::vector<Bytes> make_records() {
   ScriptedMatch source(make_test_game());
   source.add_players(2);
@@ -29,6 +29,8 @@ std::vector<Bytes> make_records() {
       }
     }
     records.push_back(serialize(JournalRecord{newest_id, SavedTickRecord{newest_id * 9}}));
+    records.push_back(
+        serialize(JournalRecord{newest_id + 2, VoterEntryRecord{to_byte_span("entry")}}));
   }
   records.push_back(serialize(JournalRecord{1, ReplicaCloseRecord{}}));
   return records;
@@ -103,9 +105,14 @@ void read_journal(FuzzedDataProvider& input) {
     check(journal.find_piece(journal.get_last_tick()) != nullptr, "the last tick must be covered");
   }
   node.restart();
-  check(ArchiveStore(disk, node.get_writer().get_recovery_range()).recover_copies().is_ok(),
+  const ArchiveRecovery recovery =
+      ArchiveStore(disk, node.get_writer().get_recovery_range()).recover_open_logs();
+  check(!recovery.has_read_error && !recovery.has_write_error,
         "damaged data must not keep a node from recovering the rest");
-  mutate_archive(input, disk, make_archive_name("match-1"));
+  for (const OutboxFile& file : recovery.files) {
+    mutate_archive(input, disk, file.get_name());
+    std::ignore = verify_archive(disk, file.get_name());
+  }
   const std::array<const FileSystem*, 1> directories{&disk};
   std::ignore = export_match("match-1", logs, directories, index.corruptions);
 }
