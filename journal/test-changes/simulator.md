@@ -1,6 +1,6 @@
 # Changed tests of the simulator and the scenario runner
 
-None of these has run since its change. All files use the renamed `store` keys.
+All files use the renamed `store` keys.
 
 | Test | Change | Reason and replacement |
 | --- | --- | --- |
@@ -22,3 +22,11 @@ None of these has run since its change. All files use the renamed `store` keys.
 | `StallInAnEtcdOutageIsAKnownIssueOnlyIfTheOutageMetAFaultOfThePrimary` | Stricter | `StallInAStoreOutageIsNoKnownIssue` |
 | `RestoreOfEtcdExplainsFailuresForFifteenSecondsOnly` | Stricter | `RestoreOfTheStoreExplainsNoFailure` |
 | `EndThatWaitsForEtcdExemptsALowRateUntilEtcdIsBack` | Replaced | `EndWithoutAQuorumExemptsALowRateUntilTheVotersAreBack` |
+| `EarlierRestoreDoesNotExplainARepeatedOffer`, `EachKindOfWrongAnswerFails` | Ported | The acknowledgement names the result's revision. |
+| `WritesCommitWhenThePausedLeaderResumes` | Ported | It pauses all members, because a standby would be promoted within its 4 s. |
+| `DirectorTest` with one standby | Ported | The mock cluster lists a witness, as a real one does. The assertions are unchanged. |
+| `FleetModelTest` | Changed limit | Dividing the store's rate by 50 left 154 requests/s for 160 heartbeat requests/s. In the whole fleet they take 2,000 of 7,700. The test now divides the remaining 5,700, which gives 274/s. It fails at 154/s and passes at 220/s. |
+| `FullClusterKeepsTheMinimumRateAfterADrain`, `HeavyGameKeepsTheMinimumRateAfterTheLossOfANode` | Now passing | No seed of their searches fails. They run three seeds. No fix was aimed at them. |
+| `FaultScenarioTest` | Stricter | It adds `store_outage` and `store_restore`. |
+
+The waivers of the scenario checks are in [the sweep's entry](../sweep-0.5.md#waivers).

@@ -119,8 +119,8 @@ TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterAFault) {
 }
 
 #ifdef NDEBUG  // These seeds are too costly for the sanitizer presets.
-TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterADrain) {
-  expect_known_scenario_failure(read_open_fault("sweep_9005119"), kLowRate, 40);
+TEST(OverloadScenarioTest, FullClusterKeepsTheMinimumRateAfterADrain) {
+  EXPECT_THAT(find_failures(read_open_fault("sweep_9005119"), kLowRate, 3), testing::IsEmpty());
 }
 #endif
 
@@ -128,8 +128,9 @@ TEST(StoreOutageTest, HandoverThroughASlowStoreKeepsTheMinimumRate) {
   EXPECT_THAT(find_failures(read_open_fault("slow_store_handover"), kLowRate), testing::IsEmpty());
 }
 
-TEST(OverloadKnownIssueTest, HeavyGameKeepsTheMinimumRateAfterTheLossOfANode) {
-  expect_known_scenario_failure(read_open_fault("heavy_game_with_node_loss"), kLowRate);
+TEST(OverloadScenarioTest, HeavyGameKeepsTheMinimumRateAfterTheLossOfANode) {
+  EXPECT_THAT(find_failures(read_open_fault("heavy_game_with_node_loss"), kLowRate, 3),
+              testing::IsEmpty());
 }
 
 TEST(OverloadKnownIssueTest, FullWorkerKeepsTheMinimumRateWithHeavyLossToItsOnlyStandby) {

@@ -130,7 +130,7 @@ TEST_P(FaultScenarioTest, PassesWithItsBounds) {
 INSTANTIATE_TEST_SUITE_P(Scenarios, FaultScenarioTest,
                          testing::Values("failover", "standby_faults", "primary_and_store_leader",
                                          "gray_failures", "rolling_drain", "power_loss",
-                                         "event_backlog"),
+                                         "event_backlog", "store_outage", "store_restore"),
                          [](const auto& test) { return std::string(test.param); });
 
 // The clients still receive an event storm from the primary when a standby that was isolated before

@@ -15,7 +15,8 @@ struct ExchangeRecordsRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kExchangeRecords;
   using Response = Bytes;
   Bytes record;
-  TICKWIRE_FIELDS(record)
+  bool lists_earlier_run = false;  // Of the receiver.
+  TICKWIRE_FIELDS(record, lists_earlier_run)
 };
 
 }  // namespace
@@ -25,6 +26,7 @@ NodeAnnouncer::NodeAnnouncer(ServiceContext& context, const NodeRecord& own_reco
     : context_(context), own_record_(own_record), handle_record_(std::move(handle_record)) {
   context_.rpc.serve<ExchangeRecordsRequest>(
       [this](const ExchangeRecordsRequest& request, const Callback<Bytes>& respond) {
+        is_known_to_peers_ |= request.lists_earlier_run;
         receive_record(request.record, /*confirmed_sequence=*/0);  // The response may be lost.
         respond(encode_node_record(own_record_));
       });
@@ -63,8 +65,9 @@ void NodeAnnouncer::query_node(const NodeRecord& node) {
   }
 }
 
-void NodeAnnouncer::call_peer(const WorkerEndpoint& peer, const Callback<bool>& finish) {
-  context_.rpc.call(peer, ExchangeRecordsRequest{encode_node_record(own_record_)},
+void NodeAnnouncer::call_peer(const WorkerEndpoint& peer, const Callback<bool>& finish,
+                              bool is_successor) {
+  context_.rpc.call(peer, ExchangeRecordsRequest{encode_node_record(own_record_), is_successor},
                     {kAnnouncementTimeout},
                     [this, successor = peer, finish,
                      sequence = own_record_.sequence](const Result<Bytes>& response) mutable {
@@ -73,7 +76,7 @@ void NodeAnnouncer::call_peer(const WorkerEndpoint& peer, const Callback<bool>& 
                       if (response.is_ok()) {
                         receive_record(*response, sequence);
                       } else if (successor.id != called_id) {
-                        call_peer(successor, finish);  // The peer has restarted too.
+                        call_peer(successor, finish, /*is_successor=*/true);
                         return;
                       }
                       finish(response.is_ok());

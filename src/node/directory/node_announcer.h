@@ -21,14 +21,19 @@ class NodeAnnouncer {
   // Exchanges records with the current run of `node`, unless such a call is pending.
   void query_node(const NodeRecord& node);
 
+  // True once a peer that lists an earlier run of this node has called.
+  [[nodiscard]] bool is_known_to_peers() const { return is_known_to_peers_; }
+
  private:
-  void call_peer(const WorkerEndpoint& peer, const Callback<bool>& finish);
+  void call_peer(const WorkerEndpoint& peer, const Callback<bool>& finish,
+                 bool is_successor = false);
   void receive_record(ByteSpan encoded_record, std::uint64_t confirmed_sequence);
 
   ServiceContext& context_;
   const NodeRecord& own_record_;
   Callback<NodeRecord> handle_record_;
   std::set<WorkerId> queried_ids_;
+  bool is_known_to_peers_ = false;
   std::map<WorkerId, std::uint64_t> confirmed_sequences_;  // By the id of the peer's control plane.
 };
 

@@ -97,15 +97,16 @@ class NodeDirectory::Implementation {
     });
     context_.messages.subscribe<KeyCheckRequested>(
         [this](const KeyCheckRequested&) { key_monitor_.request_check(); });
-    context_.messages.subscribe<NodeListRefreshRequested>([this](const NodeListRefreshRequested& request) {
-      if (const NodeRecord* const node = context_.nodes->find_node(request.restarted_node);
-          node != nullptr && has_joined_) {
-        announcer_.query_node(*node);
-      }
-      if (is_store_available_) {
-        registration_.request_cycle();
-      }
-    });
+    context_.messages.subscribe<NodeListRefreshRequested>(
+        [this](const NodeListRefreshRequested& request) {
+          if (const NodeRecord* const node = context_.nodes->find_node(request.restarted_node);
+              node != nullptr && has_joined_) {
+            announcer_.query_node(*node);
+          }
+          if (is_store_available_) {
+            registration_.request_cycle();
+          }
+        });
   }
 
   // Returns false if the record has `state` already.
@@ -164,10 +165,12 @@ class NodeDirectory::Implementation {
     }
   }
 
-  // Without the store, the saved list names the peers, and only announcements reach them.
+  // Without the store, the saved list names the peers, and only announcements reach them. After the
+  // loss of its disk, a node knows the peers that have called it.
   void run_maintenance() {
     update_own_load();
-    if (!has_joined_ && knows_peers_ && !registration_.is_name_taken()) {
+    if (!has_joined_ && (has_saved_list_ || announcer_.is_known_to_peers()) &&
+        !registration_.is_name_taken()) {
       join_cluster();
     } else if (!is_store_available_ && context_.get_now() >= next_outage_announcement_time_) {
       next_outage_announcement_time_ = context_.get_now() + kOutageAnnouncementInterval;
@@ -178,7 +181,6 @@ class NodeDirectory::Implementation {
 
   void merge_peer_record(NodeRecord record) {
     if (record.get_name() != own_record_.get_name()) {
-      knows_peers_ = true;
       table_.merge_record(std::move(record), context_.get_now());
       update_list();
     }
@@ -210,7 +212,7 @@ class NodeDirectory::Implementation {
     context_.archive.submit(
         [](ArchiveStore& archive) { return read_node_list_file(archive.get_files()); },
         [this](Result<std::vector<NodeRecord>> records) {
-          knows_peers_ |= records.is_ok();
+          has_saved_list_ = records.is_ok();
           if (records.is_ok()) {
             for (NodeRecord& record : *records) {
               table_.merge_record(std::move(record), TimePoint::min());
@@ -270,7 +272,7 @@ class NodeDirectory::Implementation {
   TimePoint next_outage_announcement_time_ = TimePoint::min();
   TimePoint next_publication_time_ = TimePoint::min();
   bool has_joined_ = false;
-  bool knows_peers_ = false;  // From the saved list, or because one has called.
+  bool has_saved_list_ = false;
   bool has_key_mismatch_ = false;
   bool is_unlisted_ = false;  // From a key mismatch until its end has been announced.
   bool was_registered_ = false;

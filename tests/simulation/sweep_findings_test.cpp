@@ -1,0 +1,63 @@
+// The minimized faults of bugs that the sweep has found.
+#include <gmock/gmock.h>
+
+#include "arena/bot.h"
+#include "arena/game.h"
+#include "scenario/report/report.h"
+#include "scenario/simulation/random_scenario.h"
+#include "scenario/simulation/simulation.h"
+
+namespace tickwire {
+namespace {
+
+using enum FaultAction;
+using enum FaultTarget;
+
+class SweepFindingTest : public testing::Test {
+ protected:
+  void expect_no_failure(std::uint64_t seed_count) {
+    for (scenario.seed = 1; scenario.seed <= seed_count; ++scenario.seed) {
+      const SimulationResult result = simulate_scenario(scenario, application);
+      const Report report =
+          build_report(scenario, RunMode::kSimulated, result.record, result.check_result);
+      EXPECT_THAT(report.at("failures").get<std::vector<std::string>>(), testing::IsEmpty())
+          << "seed " << scenario.seed;
+    }
+  }
+
+  Application application{arena::make_game_definition(), arena::create_bot};
+  Scenario scenario{
+      .warmup_s = 1,
+      .duration_s = 4,
+      .cluster = {.node_count = 2, .standby_count = 1},
+      .match = {.player_count = 2},
+      .parameters = generate_scenario(1, application.game.parameters).parameters,
+      .players = {.frame_rate = 30},
+      .links = {{.rtt_low_ms = 40, .rtt_high_ms = 40, .options = {.loss_percent = 0}}}};
+};
+
+// The second takeover removes the last voter of the first record.
+TEST_F(SweepFindingTest, MatchEndsAfterEveryVoterOfItsFirstRecordIsReplaced) {
+  scenario.cluster.node_count = 3;
+  scenario.cluster.link_rtt_ms = 12;
+  scenario.faults = {{.at_s = 0.4, .action = kIsolateFromCluster, .duration_s = 0.18},
+                     {.at_s = 0.86, .action = kKill, .duration_s = 0.6}};
+  expect_no_failure(3);
+}
+
+// The disk of the second primary may go back to the first record, whose other voter has stopped.
+TEST_F(SweepFindingTest, StaleDiskDoesNotAbortAMatchThatHasContinued) {
+  scenario.faults = {{.at_s = 1, .action = kKill, .duration_s = 0.1},
+                     {.at_s = 1.5, .action = kKillStale, .duration_s = 0.1}};
+  expect_no_failure(10);
+}
+
+TEST_F(SweepFindingTest, NodeWithAnEmptyDiskTakesAStandbyDuringAStoreOutage) {
+  scenario.faults = {{.at_s = 0, .action = kPause, .targets = {kStoreAll}},
+                     {.at_s = 0.1, .action = kKillWipe, .targets = {kStandby}, .duration_s = 0.2}};
+  scenario.duration_s = 6;
+  expect_no_failure(3);
+}
+
+}  // namespace
+}  // namespace tickwire
