@@ -38,7 +38,7 @@ Some restored tests differ from their originals. Two enable recovery mode, and o
 which a restore no longer aborts, and one waits for the final record instead of the first row. The two of `CorruptOnlyCopyTest`
 were tests of a standalone node, and now damage a file that the store lacks.
 
-## Weaker ports that the design forces
+## Weaker ports that were accepted
 
 - Expected aborts became `unresolved` where a disk is lost or a majority is silent, and several layouts gained a witness.
 - `MassFailureTest` keeps its old trigger as an expected failure. The failure model names that regression.
@@ -49,6 +49,9 @@ were tests of a standalone node, and now damage a file that the store lacks.
 - `LostNoticesCauseNoTakeover` has two standbys. An only standby needs no notice, which `OnlyStandbyLeadsAfterTheAcceptRequestAlone` tests.
 - `LargeFramesCrossALongAndLossyPath` passes with 3 seeds, where its expected failure searched 100. In 30 seeds no primary changed
   and no client resumed late, but three had a second with fewer than 20 snapshots.
+- Two `OverloadScenarioTest` also pass with 3 seeds. Their list says that no seed of the former searches fails, which the review
+  did not repeat. No fix was aimed at them.
+- `FleetModelTest` gives the store a higher rate. That is accepted, because the heartbeats alone exceeded the old one.
 
 ## Known issues that became assumptions
 
