@@ -66,7 +66,17 @@ void write_journal(FuzzedDataProvider& input, JournaledNode& node) {
   }
 }
 
-// The file has a header block and at most one page.
+// Returns the size of the first block of `bytes`. The next one starts with the format version.
+std::size_t find_block_size(ByteSpan bytes) {
+  std::size_t size = 1;
+  while (size < bytes.size() &&
+         (bytes[size] != std::byte{kArchiveFormatVersion} ||
+          !unwrap_content("", kArchiveFormatVersion, bytes.first(size)).is_ok())) {
+    ++size;
+  }
+  return size;
+}
+
 void mutate_archive(FuzzedDataProvider& input, MemoryFileSystem& disk, const std::string& name) {
   Bytes bytes;
   if (!disk.read_file(name, 0, kMaxBytes, bytes).is_ok()) {
@@ -84,7 +94,9 @@ void mutate_archive(FuzzedDataProvider& input, MemoryFileSystem& disk, const std
   ByteWriter writer(mutated);
   writer.write_fixed(static_cast<std::uint32_t>(header.size()));
   writer.write_bytes(header);
-  writer.write_bytes(mutate_block(reader.get_remaining()));
+  while (!reader.get_remaining().empty()) {
+    writer.write_bytes(mutate_block(reader.read_bytes(find_block_size(reader.get_remaining()))));
+  }
   replace_file(disk, name, mutated);
 }
 
