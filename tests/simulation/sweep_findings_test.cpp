@@ -45,6 +45,14 @@ TEST_F(SweepFindingTest, MatchEndsAfterEveryVoterOfItsFirstRecordIsReplaced) {
   expect_no_failure(3);
 }
 
+// The primary decides alone to replace its standby, and is killed within 2 ms of its proposal.
+TEST_F(SweepFindingTest, MatchEndsIfOnlyTheDiskOfAKilledPrimaryLinksTwoRecords) {
+  scenario.faults = {
+      {.at_s = 0.4, .action = kKill, .targets = {kStandby}, .duration_s = 0.2},
+      {.at_s = 0.4, .action = kKill, .duration_s = 0.1, .on = FaultTrigger::kReconfiguration}};
+  expect_no_failure(10);
+}
+
 // The disk of the second primary may go back to the first record, whose other voter has stopped.
 TEST_F(SweepFindingTest, StaleDiskDoesNotAbortAMatchThatHasContinued) {
   scenario.faults = {{.at_s = 1, .action = kKill, .duration_s = 0.1},

@@ -168,9 +168,13 @@ void HostedMatch::poll_replica() {
   if (active != nullptr) {
     active->poll();
   }
-  // The copy of a finished match is made from the state after its last frame.
-  const bool is_catching_up = replica_.get_role() == ReplicaRole::kFinished && active != nullptr &&
-                              active->has_unsimulated_frame();
+  // The copy of a finished match is made from the state after its last frame. The clients need that
+  // state too if the primary fails now, even if it takes the rest of a load.
+  const bool is_catching_up =
+      replica_.get_role() == ReplicaRole::kFinished && active != nullptr &&
+      (active->has_unsimulated_frame() ||
+       (loader_.is_loading() && runner_->get_tick() < replica_.get_last_tick() &&
+        replica_.get_config().phase == MatchPhase::kEnded && count_replicated_sessions() > 0));
   if (!is_closed() && !is_active() && !is_catching_up) {
     close();
   }

@@ -56,6 +56,7 @@ void VoterTable::recover_entries() {
   for (const auto& [id, bytes] : std::exchange(context_.options.recovered_voter_entries, {})) {
     if (const Result<PublishedRecord> record = decode_voter_entry(bytes); record.is_ok()) {
       Entry& entry = add_entry(record->match_id, record->config.incarnation, id);
+      entry.announcement_end_time = context_.get_now() + kDismissalTimeout;
       write_entry(id, *record);
       if (record->config.phase != MatchPhase::kEnded) {
         publish_entry(id, entry, &*record);
@@ -63,6 +64,25 @@ void VoterTable::recover_entries() {
     }
   }
   context_.messages.send_to_control_plane(VotersLoaded{});
+}
+
+// Rule O2: the voter may have stopped before it could tell anyone that `record` is on its disk.
+void VoterTable::announce_recovered_link(VoterId id, const PublishedRecord& record) {
+  const MatchConfig& config = record.config;
+  const auto first = config.first_revisions.find(id);
+  if (config.is_final() || first == config.first_revisions.end() ||
+      first->second > config.linked_revision) {
+    return;
+  }
+  for (const VoterEndpoint& voter : config.list_voters()) {
+    if (voter.id != id) {
+      send_voter_message(voter.worker, {.incarnation = config.incarnation,
+                                        .receiver = voter.id,
+                                        .config = std::nullopt,
+                                        .body = RecordNotice{},
+                                        .linked_revision = record.revision});
+    }
+  }
 }
 
 std::shared_ptr<Voter> VoterTable::create_voter(const std::string& match_id,
@@ -147,6 +167,9 @@ void VoterTable::handle_journal_progress() {
       entry.voter->set_durable_revision(write.record.revision, context_.get_now());
     }
     publish_entry(write.voter_id, entry, &write.record);
+    if (context_.get_now() < entry.announcement_end_time) {
+      announce_recovered_link(write.voter_id, write.record);
+    }
     if (--entry.undurable_write_count == 0) {
       for (const auto& respond : std::exchange(entry.report_callbacks, {})) {
         respond(entry.published);
@@ -269,6 +292,9 @@ void VoterTable::sweep_entries() {
       entry.voter->announce_link_if_removed();
     }
     publish_entry(id, entry);
+    if (context_.get_now() < entry.announcement_end_time && entry.undurable_write_count == 0) {
+      announce_recovered_link(id, entry.published);
+    }
     if (is_expired && entry.voter.use_count() <= 1 && entry.report_callbacks.empty()) {
       send_update(id, entry, /*is_deleted=*/true);
       context_.append_journal_record(serialize(JournalRecord{id, VoterEntryRecord{}}),

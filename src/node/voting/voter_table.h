@@ -44,6 +44,7 @@ class VoterTable final : private VoterHost {
     bool sees_progress = false;  // As the control plane knows.
     bool is_released = false;
     TimePoint deletion_time = kNever;
+    TimePoint announcement_end_time = TimePoint::min();  // See announce_recovered_link.
   };
   struct PendingWrite {
     std::uint64_t record_number = 0;
@@ -55,6 +56,7 @@ class VoterTable final : private VoterHost {
   void store_record(const Voter& voter) override;
 
   void recover_entries();
+  void announce_recovered_link(VoterId id, const PublishedRecord& record);
   Entry& add_entry(const std::string& match_id, Incarnation incarnation, VoterId id);
   void write_entry(VoterId id, PublishedRecord record);
   // Tells the control plane of any change. `publishable_record` may be null.

@@ -39,6 +39,10 @@ bool is_loss_or_throttle(const Fault& fault, const Scenario& scenario) {
   return is_replica_loss(fault, scenario) || is_throttle(fault, scenario);
 }
 
+bool is_partition(const Fault& fault, const Scenario& /*scenario*/) {
+  return fault.action == FaultAction::kPartition || fault.action == FaultAction::kPartitionPeers;
+}
+
 bool ends_process(const Fault& fault, const Scenario& /*scenario*/) {
   return is_kill(fault.action);
 }
@@ -49,9 +53,12 @@ bool prevents_placement(const Fault& fault, const Scenario& scenario) {
          fault.action == FaultAction::kDrain || fault.action == FaultAction::kDiskFull;
 }
 
+bool is_severe_cpu_overload(const Fault& fault, const Scenario& scenario) {
+  return fault.action == FaultAction::kCpuOverload && disables_replicas(fault, scenario);
+}
+
 bool is_severe_slowdown(const Fault& fault, const Scenario& scenario) {
-  return disables_replicas(fault, scenario) &&
-         (fault.action == FaultAction::kCpuOverload || fault.action == FaultAction::kSlowNetwork);
+  return is_throttle(fault, scenario) || is_severe_cpu_overload(fault, scenario);
 }
 
 bool is_any_fault(const Fault& /*fault*/, const Scenario& /*scenario*/) { return true; }
@@ -182,12 +189,14 @@ FaultFilter filter = is_replica_loss) {
                               });
 }
 
-// Voters do not survive their processes, so such a match can only be aborted by outcome recovery.
-bool was_majority_killed(const RunState& state, const TrackedMatch& match,
+// Voters do not survive their processes, so after the kill of a majority only outcome recovery is
+// left. A partitioned majority still reaches itself, so for it the other replicas have failed.
+bool was_majority_killed_or_partitioned(const RunState& state, const TrackedMatch& match,
                          const TimeInterval& interval) {
   return holds_for_any_voters(state, match, interval,
                               [&](Members voters, const TimeInterval& part) {
-                                return has_lost_majority(state, voters, part, ends_process);
+                                return has_lost_majority(state, voters, part, ends_process) ||
+                                       has_lost_majority(state, voters, part, is_partition);
                               });
 }
 
@@ -291,7 +300,7 @@ Explanation explain_abort(const RunState& state, const TrackedMatch& match, Time
   }
   const TimeInterval interval{match.end_time - kMaxAbortDelay, time};
   if (state.options.allows_aborts || has_lost_two_replicas(state, match, interval) ||
-      was_majority_killed(state, match, interval)) {
+      was_majority_killed_or_partitioned(state, match, interval)) {
     return {.is_beyond_failure_model = true};
   }
   return {.known_issue = was_primary_lost_during_divergence(state, match, interval)
@@ -340,7 +349,8 @@ bool was_waiting_for_game_load(const RunState& state, const TrackedMatch& match,
 }
 
 // True if no design could have kept the match playing during `interval`. Without a quorum,
-// that takes only one disabled replica: the primary, or the only standby.
+// that takes only a disabled only standby, or a fault of the primary, after which a standby may stay
+// sealed.
 bool was_match_disabled(const RunState& state, const TrackedMatch& match,
                         const TimeInterval& interval) {
   const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
@@ -353,7 +363,7 @@ bool was_match_disabled(const RunState& state, const TrackedMatch& match,
           (has_two_hits(state, match, extended, disables_replicas) ||
            count_usable_machines(state, extended) < std::min(machine_count, 2))) ||
          (had_no_quorum(state, match, extended) &&
-          (had_primary_fault(state, match, extended) ||
+          (had_primary_fault(state, match, {{}, interval.end}) ||
            had_fault_of_only_standby(state, match, extended)));
 }
 
@@ -524,6 +534,10 @@ std::string_view find_known_issue(const RunState& state, const Incident& inciden
     return "SlowOnlyStandbyIsReplaced";
   }
   const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
+  if (incident.kind == kRateMissed && state.matches.size() > 1 &&
+      had_primary_fault(state, match, interval, is_severe_cpu_overload)) {
+    return "OnlyMatchOfASlowWorkerMovesToAWorkerWithPlayers";
+  }
   if ((incident.kind != kResumeMissed && incident.kind != kRateMissed) ||
       !had_primary_fault(state, match, extended, is_throttle)) {
     return {};

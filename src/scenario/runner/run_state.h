@@ -146,8 +146,11 @@ struct RunState {
   }
 
   [[nodiscard]] std::span<const ObservedVoters> get_voter_history(const TrackedMatch& match) const {
-    const auto entry = voter_histories.find({match.id, match.incarnation});
-    return entry == voter_histories.end() ? std::span<const ObservedVoters>() : entry->second;
+    // A match can abort before any answer has named its incarnation.
+    const auto entry = voter_histories.lower_bound({match.id, match.incarnation});
+    const bool is_found = entry != voter_histories.end() && entry->first.first == match.id &&
+                          (match.incarnation == 0 || entry->first.second == match.incarnation);
+    return is_found ? entry->second : std::span<const ObservedVoters>();
   }
 
   void add_incident(Incident::Kind kind, const TrackedMatch& match, std::string description) {

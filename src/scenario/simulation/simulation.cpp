@@ -143,7 +143,8 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
         failures.push_back(fmt::format("two matches have the id {}", match_id));
       } else {
         std::erase_if(failures, [&](const std::string& failure) {
-          return failure.find(fmt::format("after the start: {} ", match_id)) != std::string::npos;
+          return failure.starts_with(match_id + " ") ||
+ failure.find(fmt::format("after the start: {} ", match_id)) != std::string::npos;
         });
       }
       return true;
