@@ -49,4 +49,12 @@ void EventBacklog::update(Tick last_event_tick, Tick watermark, TimePoint now) {
   }
 }
 
+bool SlowDiskDetector::update(bool is_overdue, TimePoint now) {
+  const bool is_recent = overdue_time_ > now - 2 * kMaxLag;
+  is_recurring_ = is_recent && (is_recurring_ || (is_overdue && !was_overdue_));
+  was_overdue_ = is_overdue;
+  overdue_time_ = is_overdue ? now : overdue_time_;
+  return is_overdue || is_recurring_;
+}
+
 }  // namespace tickwire::replication

@@ -103,4 +103,17 @@ class EventBacklog {
   TimePoint start_time_;
 };
 
+// A disk whose fsyncs take just over kMaxLag is overdue only at the end of each. From the second
+// such fsync it counts as slow in between too, or its replacement would be cancelled every time.
+class SlowDiskDetector {
+ public:
+  // Returns whether the disk counts as slow.
+  bool update(bool is_overdue, TimePoint now);
+
+ private:
+  TimePoint overdue_time_ = TimePoint::min();  // The last call with `is_overdue`.
+  bool was_overdue_ = false;
+  bool is_recurring_ = false;
+};
+
 }  // namespace tickwire::replication

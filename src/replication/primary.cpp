@@ -230,7 +230,8 @@ Tick Primary::get_diverged_tick() const {
 
 void Primary::report_protection() {
   const auto is_complete = [&](const Follower& follower) {
-    return followers_.is_listed(follower) && !followers_.lacks_history(follower);
+    return followers_.is_listed(follower) && !followers_.lacks_history(follower) &&
+           follower.get_progress().health.first_event >= state_.first_event;
   };
   if (is_completion_unreported_ &&
       std::ranges::count_if(followers_, is_complete) == state_.config.standby_count) {

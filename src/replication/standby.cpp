@@ -160,8 +160,8 @@ AckMessage Standby::make_ack(Term term, TimePoint now) {
   const Tick last_tick = state_.log.get_last_tick();
   catch_up_.update(state_, std::max(last_tick, reported_replicated_tick_), seeder_.has_value(),
                    now);
-  const bool has_slow_disk =
-      state_.unsynced_events.is_overdue(now) && now >= state_.seed_sync_deadline;
+  const bool has_slow_disk = slow_disk_.update(
+      state_.unsynced_events.is_overdue(now) && now >= state_.seed_sync_deadline, now);
   return {.term = term,
           .end_offset = state_.log.get_end_offset(),
           .last_tick = last_tick,

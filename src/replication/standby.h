@@ -76,6 +76,7 @@ class Standby {
   std::map<ReplicaId, Tick> exit_ticks_;  // Where the logs of members that have crashed end.
   ScheduleTracker schedule_;
   CatchUpTracker catch_up_;
+  SlowDiskDetector slow_disk_;
   std::pair<Term, std::uint64_t> newest_message_;  // Term and sequence.
   Tick reported_replicated_tick_ = 0;              // It may be past the end of this log.
   bool is_takeover_requested_ = false;             // By the newest message of the primary.

@@ -1,6 +1,5 @@
 // The disconnect reason that a primary sends if the store is restored while it is cut off.
 #include "node/result_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -43,9 +42,7 @@ class CutOffPrimaryTest : public ResultTest {
   std::string token;
 };
 
-using CutOffPrimaryKnownIssueTest = CutOffPrimaryTest;
-
-TEST_F(CutOffPrimaryKnownIssueTest, DeposedPrimaryReportsNoAbortOfAnEndedMatch) {
+TEST_F(CutOffPrimaryTest, DeposedPrimaryReportsNoAbortOfAnEndedMatch) {
   end_match_at_successor();
   restore_backup();
   const Client& joining_client =
@@ -53,9 +50,7 @@ TEST_F(CutOffPrimaryKnownIssueTest, DeposedPrimaryReportsNoAbortOfAnEndedMatch) 
   cluster->run_for(20s);
   ASSERT_EQ(read_record().phase, MatchPhase::kEnded);
   EXPECT_EQ(client->get_disconnect_reason(), DisconnectReason::kTimedOut);
-  EXPECT_NE(joining_client.get_disconnect_reason(), DisconnectReason::kMatchAborted);
-  expect_known_failure(
-      [&] { EXPECT_EQ(joining_client.get_disconnect_reason(), DisconnectReason::kMatchEnded); });
+  EXPECT_EQ(joining_client.get_disconnect_reason(), DisconnectReason::kMatchEnded);
 }
 
 TEST_F(CutOffPrimaryTest, PrimaryWithoutAQuorumReportsNoOutcome) {

@@ -184,18 +184,16 @@ TEST_F(EventHistoryTest, MatchWithOneStandbyEndsRightAfterAReplacement) {
   expect_complete_archive();
 }
 
-using EventHistoryKnownIssueTest = EventHistoryTest;
-
-TEST_F(EventHistoryKnownIssueTest, RepeatedHistoryRequestsLeaveNoBacklogOnASlowDisk) {
+TEST_F(EventHistoryTest, RepeatedHistoryRequestsLeaveNoBacklogOnASlowDisk) {
   play_long_match(/*standby_count=*/1);
   find_node(match.primary).set_conditions({.fsync_delay = 1s});
   find_node(match.standbys[0]).kill();
   cluster->run_for(15s);
+  EXPECT_LE(count_events(NodeEventKind::kReconfigurationStarted), 6);
   find_node(match.primary).set_conditions({});
   events.clear();
-  const bool is_complete =
-      cluster->run_until([&] { return count_events(NodeEventKind::kStandbySetComplete) > 0; }, 8s);
-  expect_known_failure([&] { EXPECT_TRUE(is_complete); });
+  EXPECT_TRUE(
+      cluster->run_until([&] { return count_events(NodeEventKind::kStandbySetComplete) > 0; }, 8s));
 }
 
 TEST_F(EventHistoryTest, MatchPlaysAndSavesWhileItsOnlyStandbyFetches) {
@@ -285,6 +283,8 @@ TEST_F(EventHistoryTest, FetchingStandbyLeadsAndGetsTheHistoryWhenEitherHolderRe
     expect_complete_archive();
   }
 }
+
+using EventHistoryKnownIssueTest = EventHistoryTest;
 
 TEST_F(EventHistoryKnownIssueTest, OlderEventsAreReadableAfterThePrimaryFailsDuringTheFetch) {
   play_long_match(/*standby_count=*/1);

@@ -177,6 +177,28 @@ class OneStandbyTest : public FailoverTest {
 };
 
 TEST_F(OneStandbyTest, StandbyThatWasListedWithoutNotificationTakesOver) {
+  for (const int node_count : {4, 5, 7}) {
+    start_replacing_standby(node_count, /*waits_for_proposal=*/true);
+    get_node(match.primary).set_conditions({.blocks_cluster_input = true});
+    EXPECT_TRUE(cluster->run_until([&] { return count_events(kPrimaryChanged) == 1; }, 1500ms))
+        << node_count;
+  }
+}
+
+TEST_F(OneStandbyTest, StandbyThatIsGoneIsReplacedOnItsOwnWorker) {
+  start_replacing_standby(2, /*waits_for_proposal=*/false);
+  // The spare acknowledges frames, and discards itself after 60 s without a quorum.
+  cluster->run_for(25ms);
+  SimulatedNode& primary = get_node(match.primary);
+  primary.set_conditions({.is_paused = true});
+  cluster->run_for(62s);
+  primary.set_conditions({});
+  cluster->run_for(2s);
+  EXPECT_EQ(count_events(kStandbySeeded), 2);
+  EXPECT_EQ(primary.get_worker_stats().unprotected_match_count, 0U);
+}
+
+TEST_F(OneStandbyTest, StandbyThatMissedTheNoticeOfItsListingTakesOver) {
   start_replacing_standby(4, /*waits_for_proposal=*/true);
   ASSERT_TRUE(cluster->run_until(
       [&] { return !cluster->get_record(kMatchId).config.has_member(match.standbys.at(0).id); },

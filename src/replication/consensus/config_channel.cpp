@@ -26,17 +26,34 @@ void ConfigChannel::handle_message(const VoterMessage& message, TimePoint now) {
   if (proposer_) {
     proposer_->handle_message(message, now);
   }
-  // Rule P9. The proposer's voter has accepted first, so a successor may complete the quorum.
-  if (const auto* const request = std::get_if<AcceptRequest>(&message.body);
-      request != nullptr && request->value.primary.id == voter_.get_id() &&
-      !request->value.is_final() && is_current() && message.revision == revision_ &&
-      voter_.get_accepted_ballot() == request->ballot &&
-      monitor_.has_quorum(/*counts_self=*/true, [&](const VoterMonitor::Peer& peer) {
-        return peer.endpoint.id == request->ballot.proposer;
-      })) {
-    announce_decision(request->value, now);
+  if (const AcceptRequest* const decided = find_decided_request(message)) {
+    announce_decision(decided->value, now);
     follow_voter(now);
   }
+}
+
+// Rule P9. A proposer's own voter accepts first, so each acceptance of a ballot proves that one too.
+const AcceptRequest* ConfigChannel::find_decided_request(const VoterMessage& message) const {
+  const auto* request = std::get_if<AcceptRequest>(&message.body);
+  if (request != nullptr && request->value.primary.id != voter_.get_id()) {
+    return nullptr;  // Only a successor gains time.
+  }
+  if (const auto* const status = std::get_if<VoterStatus>(&message.body);
+      status != nullptr && status->accepted_request) {
+    request = &*status->accepted_request;
+  }
+  if (request == nullptr || request->value.is_final() || !is_current() ||
+      message.revision != revision_) {
+    return nullptr;
+  }
+  const auto has_accepted = [&](const VoterMonitor::Peer& peer) {
+    return peer.endpoint.id == request->ballot.proposer ||
+           (peer.status && peer.status->accepted_request &&
+            peer.status->accepted_request->ballot == request->ballot);
+  };
+  return monitor_.has_quorum(voter_.get_accepted_ballot() == request->ballot, has_accepted)
+             ? request
+             : nullptr;
 }
 
 void ConfigChannel::update(TimePoint now) {

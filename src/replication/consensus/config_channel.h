@@ -54,6 +54,8 @@ class ConfigChannel {
     return revision_ == voter_.get_record().revision && !voter_.is_stopped();
   }
   void follow_voter(TimePoint now);
+  // Returns the request in `message` if a quorum is known to have accepted it, or nullptr.
+  [[nodiscard]] const AcceptRequest* find_decided_request(const VoterMessage& message) const;
   void remove_unresponsive_witnesses(MatchConfig& proposal, TimePoint now) const;
   void announce_decision(const MatchConfig& config, TimePoint now);
 

@@ -56,6 +56,10 @@ void Voter::answer_request(const VoterEndpoint& sender, const VoterMessage& requ
     }
     VoterStatus status = get_status(now);
     status.sequence = query->sequence;
+    if (accepted_value_ && accepted_value_->has_member(sender.id) &&
+        record_.config.find_voter(sender.id) == nullptr) {
+      status.accepted_request = {accepted_ballot_, *accepted_value_};
+    }
     send(sender, status, request.revision);
   } else if (request.revision != record_.revision || record_.config.is_final()) {
     send(sender, RecordNotice{}, request.revision);

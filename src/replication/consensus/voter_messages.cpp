@@ -15,6 +15,9 @@ bool is_valid_message(const VoterMessage& message) {
   };
   const bool is_valid_body = std::visit(
       Overloaded{
+          [&](const VoterStatus& status) {
+            return !status.accepted_request || is_valid_config(status.accepted_request->value);
+          },
           [](const PrepareRequest& prepare) { return prepare.ballot.round < kMaxCounter; },
           [&](const PromiseReply& promise) {
             return !promise.accepted_value || is_valid_config(*promise.accepted_value);

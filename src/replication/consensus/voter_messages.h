@@ -26,6 +26,13 @@ struct VoterQuery {
   TICKWIRE_FIELDS(sequence, is_releasing)
 };
 
+struct AcceptRequest {
+  Ballot ballot;
+  MatchConfig value;
+
+  TICKWIRE_FIELDS(ballot, value)
+};
+
 struct VoterStatus {
   std::uint64_t sequence = 0;       // Of the query.
   bool has_accepted_value = false;  // The next record may be decided already.
@@ -34,9 +41,11 @@ struct VoterStatus {
   bool is_publishable = false;  // See Voter::is_publishable.
   bool has_replica = false;     // Without a replica, a voter never proposes.
   bool is_draining = false;
+  // Only for a spare that the accepted value lists (rule P9).
+  std::optional<AcceptRequest> accepted_request{};
 
   TICKWIRE_FIELDS(sequence, has_accepted_value, durable_revision, release_age, is_publishable,
-                  has_replica, is_draining)
+                  has_replica, is_draining, accepted_request)
 };
 
 struct PrepareRequest {
@@ -51,13 +60,6 @@ struct PromiseReply {
   std::optional<MatchConfig> accepted_value;
 
   TICKWIRE_FIELDS(ballot, accepted_ballot, accepted_value)
-};
-
-struct AcceptRequest {
-  Ballot ballot;
-  MatchConfig value;
-
-  TICKWIRE_FIELDS(ballot, value)
 };
 
 struct AcceptedReply {
