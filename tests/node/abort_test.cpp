@@ -164,7 +164,9 @@ TEST_F(AbortTest, NodesThatWereIsolatedThemselvesAbortNothingWhenTheyReturn) {
   for (const Duration duration : {11s, 12s, 13s, 14s}) {
     // They have read the record, and are probing its members.
     set_member_conditions({.is_paused = true});
-    std::ignore = get_error(GetMatchRequest{"m"}, find_uninvolved_node(match));
+    // Without a quorum, the record may be outdated.
+    EXPECT_EQ(get_error(GetMatchRequest{"m"}, find_uninvolved_node(match)).get_code(),
+              StatusCode::kUnavailable);
     set_other_conditions({.is_partitioned = true});
     set_member_conditions({});
     cluster->run_for(duration);

@@ -2,7 +2,6 @@
 #include <set>
 
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -73,63 +72,86 @@ TEST_F(FleetPlacementTest, MatchesMoveAStandbyToAZoneThatReturns) {
   EXPECT_EQ(player.get_client().get_state(), ConnectionState::kConnected);
 }
 
-// The parameter says whether the nodes of the witnesses fail too.
-class MassFailureTest : public FleetPlacementTest, public testing::WithParamInterface<bool> {
+class MassFailureTest : public FleetPlacementTest {
  protected:
-  void add_surviving_witnesses(const MatchSummary& match) {
-    for (const ReplicaEndpoint& witness : match.witnesses) {
-      if (!GetParam()) {
-        surviving_nodes.insert(witness.worker.node);
+  static constexpr int kNodeCount = 60;
+
+  // Applies `fault` to five of six zones, except to `spared_nodes`.
+  void fail_most_nodes(const auto& fault) {
+    events.clear();
+    for (int index = 0; index < kNodeCount; ++index) {
+      if (index % 6 != 0 && !spared_nodes.contains(SimulatedNode::make_name(index))) {
+        fault(cluster->get_node(index));
       }
     }
   }
 
-  static void expect_recovery(bool has_recovered) {
-    if (GetParam()) {
-      expect_known_failure([&] { EXPECT_TRUE(has_recovered); });
-    } else {
-      EXPECT_TRUE(has_recovered);
-    }
+  // Returns the matches whose primary is in the zone that does not fail.
+  std::vector<MatchSummary> start_matches() {
+    start_cluster({.cluster = {.node_count = kNodeCount, .zone_count = 6}});
+    cluster->run_for(12s);
+    create_matches(24, 0, /*standby_count=*/1);
+    std::vector<MatchSummary> matches = list_matches();
+    std::erase_if(matches,
+                  [](const MatchSummary& match) { return match.primary.worker.zone != "zone-0"; });
+    EXPECT_GT(matches.size(), 1U);
+    return matches;
   }
 
-  std::set<std::string> surviving_nodes;
+  std::set<std::string> spared_nodes;
 };
 
-INSTANTIATE_TEST_SUITE_P(WitnessesSurvive, MassFailureTest, testing::Values(false));
-INSTANTIATE_TEST_SUITE_P(LostQuorumKnownIssue, MassFailureTest, testing::Values(true));
-
-TEST_P(MassFailureTest, StandbysAreFoundAfterTheLossOfMostWorkers) {
-  constexpr int kNodeCount = 60;
-  start_cluster({.cluster = {.node_count = kNodeCount, .zone_count = 6}});
-  cluster->run_for(12s);
-  create_matches(24, 0, /*standby_count=*/1);
-  std::ptrdiff_t survivor_count = 0;
-  for (const MatchSummary& match : list_matches()) {
-    if (match.primary.worker.zone == "zone-0") {
-      ++survivor_count;
-      add_surviving_witnesses(match);
+TEST_F(MassFailureTest, StandbysAreFoundAfterTheLossOfMostWorkers) {
+  const std::vector<MatchSummary> matches = start_matches();
+  for (const MatchSummary& match : matches) {
+    for (const ReplicaEndpoint& witness : match.witnesses) {
+      spared_nodes.insert(witness.worker.node);
     }
   }
-  ASSERT_GT(survivor_count, 1);
-  events.clear();
-  for (int index = 0; index < kNodeCount; ++index) {
-    if (index % 6 != 0 && !surviving_nodes.contains(SimulatedNode::make_name(index))) {
-      cluster->get_node(index).kill();
-    }
-  }
+  fail_most_nodes([](SimulatedNode& node) { node.kill(); });
   cluster->run_for(1s);
-  expect_recovery(count_events(NodeEventKind::kStandbyRemoved) >= survivor_count);
+  EXPECT_GE(count_events(NodeEventKind::kStandbyRemoved), std::ssize(matches));
 }
 
-TEST_P(MassFailureTest, FailoverFindsAStandbyAfterEveryOtherWorkerHasRestarted) {
+TEST_F(MassFailureTest, MatchWithoutAQuorumIsUnresolvedUntilItsNodesRestartAndIsThenAborted) {
+  const std::vector<MatchSummary> matches = start_matches();
+  fail_most_nodes([](SimulatedNode& node) { node.kill(); });
+  const auto expect_phase = [&](MatchPhase phase) {
+    for (const MatchSummary& match : matches) {
+      EXPECT_EQ(call<MatchStatus>(GetMatchRequest{match.match_id}).summary.phase, phase);
+    }
+  };
+  cluster->run_for(40s);
+  expect_phase(MatchPhase::kUnresolved);
+  fail_most_nodes([](SimulatedNode& node) { node.restart(); });
+  cluster->run_for(5s);
+  expect_phase(MatchPhase::kAborted);
+}
+
+TEST_F(MassFailureTest, MatchWithoutAQuorumResumesAfterAPauseOfMostWorkers) {
+  const std::vector<MatchSummary> matches = start_matches();
+  fail_most_nodes([](SimulatedNode& node) { node.set_conditions({.is_paused = true}); });
+  cluster->run_for(20s);
+  fail_most_nodes([](SimulatedNode& node) { node.set_conditions({}); });
+  cluster->run_for(2s);
+  for (const MatchSummary& match : matches) {
+    const auto get_tick = [&] {
+      return call<MatchStatus>(GetMatchRequest{match.match_id}).progress.value().replicated_tick;
+    };
+    const Tick tick = get_tick();
+    cluster->run_for(100ms);
+    EXPECT_GT(get_tick(), tick);
+  }
+}
+
+TEST_F(MassFailureTest, FailoverFindsAStandbyAfterEveryOtherWorkerHasRestarted) {
   start_cluster({.cluster = {.node_count = 34, .threads_per_node = 8}});
   cluster->run_for(1s);
   create_matches(1, 0, /*standby_count=*/1);
   const MatchSummary match = list_matches().at(0);
-  surviving_nodes = {match.primary.worker.node, match.standbys.at(0).worker.node};
-  add_surviving_witnesses(match);
+  spared_nodes = {match.primary.worker.node, match.standbys.at(0).worker.node};
   for (int index = 0; index < cluster->get_node_count(); ++index) {
-    if (!surviving_nodes.contains(SimulatedNode::make_name(index))) {
+    if (!spared_nodes.contains(SimulatedNode::make_name(index))) {
       cluster->get_node(index).kill();
       cluster->get_node(index).restart();
     }

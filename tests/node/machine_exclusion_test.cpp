@@ -1,5 +1,6 @@
 // A fault of one machine must not be met again on each of its workers.
 #include "node/cluster_fixture.h"
+#include "test_support/fault_commands.h"
 
 namespace tickwire::test {
 namespace {
@@ -40,6 +41,35 @@ TEST_P(MachineExclusionTest, StandbyWithAHungDiskIsReplacedOnceAndOnAnotherMachi
   ASSERT_EQ(record.config.standbys.size(), 1U);
   EXPECT_NE(record.config.standbys[0].worker.node, hung_node);
   EXPECT_EQ(count_events(NodeEventKind::kStandbySeeded), 1);
+}
+
+// A command is confirmed when its tick is saved, which takes the disks of both replicas.
+TEST_P(MachineExclusionTest, HungDiskDelaysTheEventsOfEachOfItsMatchesOnlyOnce) {
+  constexpr int kMatchCount = 12;
+  for (int index = 0; index < kMatchCount; ++index) {
+    MatchSpec spec = make_test_spec(std::to_string(index));
+    spec.standby_count = 1;
+    spec.allows_fault_injection = true;
+    call<MatchStatus>(CreateMatchRequest{spec});
+  }
+  cluster->run_for(1s);
+  cluster->get_node(3).set_conditions({.fsync_delay = 1min});
+  const auto confirm_commands = [&](Duration timeout) {
+    const auto answer_count = std::make_shared<int>();
+    for (int index = 0; index < kMatchCount; ++index) {
+      cluster->submit_request(
+          0, SendCommandRequest{std::to_string(index), make_event_storm_command(1)},
+          [=](const ControlResponse& response) { *answer_count += response.status.is_ok() ? 1 : 0; });
+    }
+    cluster->run_for(timeout);
+    return *answer_count;
+  };
+  // A hanging fsync is noticed after a second. A handover can leave that disk as the standby's.
+  confirm_commands(4s);
+  for (int round = 0; round < 10; ++round) {
+    EXPECT_EQ(confirm_commands(100ms), kMatchCount) << round;
+    cluster->run_for(1s);
+  }
 }
 
 }  // namespace

@@ -141,7 +141,9 @@ bool has_lost_quorum(const ReplicaCluster& cluster) {
   const MatchConfig& config = cluster.config;
   const std::size_t count = std::ranges::count_if(
       cluster.voters, [&](const auto& entry) { return config.find_voter(entry.first) != nullptr; });
-  return config.term != 0 && !config.is_majority(count) &&
+  const std::size_t replica_count = std::ranges::count_if(
+      cluster.voters, [&](const auto& entry) { return config.has_member(entry.first); });
+  return config.term != 0 && !config.is_quorum(replica_count, count - replica_count) &&
          (count != 1 || config.count_voters() != 2);
 }
 

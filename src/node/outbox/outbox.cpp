@@ -404,7 +404,14 @@ void Outbox::fetch_record(Entry& entry) {
         const Duration retry_delay = handle_store_status(lookup.get_status());
         const std::uint64_t version = entry.version;
         if (lookup.is_ok() && lookup->match) {
-          add_record({entry.record.match_id, lookup->match->revision, lookup->match->record});
+          const PublishedRecord record{entry.record.match_id, lookup->match->revision,
+                                       lookup->match->record};
+          add_record(record);
+          // Only a ballot decides `ended`. A primary that is cut off from its peers learns it here.
+          if (record.config.phase == MatchPhase::kEnded &&
+              registry_.get_matches().contains(entry.get_incarnation())) {
+            registry_.add_record(record);
+          }
         }
         if (!lookup.is_ok() || entry.version != version) {
           finish_step(entry, retry_delay);
