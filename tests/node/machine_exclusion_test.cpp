@@ -70,6 +70,8 @@ TEST_P(MachineExclusionTest, HungDiskDelaysTheEventsOfEachOfItsMatchesOnlyOnce) 
     EXPECT_EQ(confirm_commands(100ms), kMatchCount) << round;
     cluster->run_for(1s);
   }
+  EXPECT_GT(count_events(NodeEventKind::kStandbyRemoved), 2);
+  EXPECT_EQ(std::ranges::count(events, "seeding a standby on node node-3", &NodeEvent::detail), 0);
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // Ballots under arbitrary delivery of messages, the repair of witnesses, and the stored record.
+#include <bit>
+
 #include "replication/consensus/config_channel.h"
 #include "replication/consensus/voter_placement.h"
 #include "replication/replica_fixture.h"
@@ -6,15 +8,16 @@
 namespace tickwire::test {
 namespace {
 
-// Every voter proposes at every revision. Messages are lost, repeated and reordered without a
-// bound.
+// At every revision, each replica proposes that some replica leads. Messages are lost, repeated and
+// reordered without a bound.
 class CompetingProposers final : public VoterHost {
  public:
   explicit CompetingProposers(std::uint64_t seed) : cluster_({.seed = seed}), host_(cluster_, 0) {
     MatchConfig config;
     config.incarnation = config.term = config.primary.id = 1;
     for (VoterId id = 2; id <= 3 + seed % 3; ++id) {
-      config.witnesses.push_back({id, {.machine = std::to_string(id)}});
+      (id <= 2 + seed % 2 ? config.standbys : config.witnesses)
+          .push_back({id, {.machine = std::to_string(id)}});
     }
     for (const VoterEndpoint& endpoint : config.list_voters()) {
       Voter& voter =
@@ -50,9 +53,12 @@ class CompetingProposers final : public VoterHost {
     replication::ConfigChannel& channel = *channels_[index];
     channel.update(now_);
     const MatchRecord& record = voters_[index]->get_record();
-    if (std::exchange(proposed_revisions_[index], record.revision) != record.revision) {
+    if (record.config.has_member(index + 1) &&
+        std::exchange(proposed_revisions_[index], record.revision) != record.revision) {
       channel.set_revision(record.revision);
-      channel.propose(record.config, now_);
+      MatchConfig proposal = record.config;
+      std::swap(proposal.primary, proposal.standbys[random.draw_bits() % proposal.standbys.size()]);
+      channel.propose(proposal, now_);
     }
   }
 
@@ -78,6 +84,40 @@ TEST(ConsensusTest, CompetingProposersDecideOneRecordPerRevision) {
     for (const auto& [revision, attempt_ids] : proposers.decided_attempt_ids) {
       ASSERT_EQ(attempt_ids.size(), 1U) << "seed " << seed << ", revision " << revision;
     }
+  }
+}
+
+TEST(ConsensusTest, AnyTwoQuorumsShareAVoter) {
+  for (std::size_t standby_count = 0; standby_count <= kMaxStandbyCount; ++standby_count) {
+    for (std::size_t count = standby_count + 1; count <= kMaxVoterCount; ++count) {
+      ReplicaConfiguration config;
+      config.standbys.resize(standby_count);
+      config.witnesses.resize(count - standby_count - 1);
+      // Each bit is a voter, and the lowest ones are the replicas.
+      const auto is_quorum = [&](unsigned voters) {
+        const unsigned witnesses = voters >> (standby_count + 1);
+        return config.is_quorum(std::popcount(voters) - std::popcount(witnesses),
+                                std::popcount(witnesses));
+      };
+      const unsigned all_voters = (1U << count) - 1;
+      for (unsigned voters = 0; voters <= all_voters; ++voters) {
+        EXPECT_FALSE(is_quorum(voters) && is_quorum(all_voters & ~voters)) << voters;
+      }
+    }
+  }
+}
+
+TEST(ConsensusTest, ReplicasAloneReplaceAMajorityOfWitnesses) {
+  RunningMatch match({.machine_count = 8, .standby_count = 1});
+  const std::vector<VoterEndpoint> witnesses = match.config.witnesses;
+  ASSERT_EQ(witnesses.size(), 3U);
+  for (const VoterEndpoint& witness : witnesses) {
+    match.kill_machine(RunningMatch::get_machine(witness));
+  }
+  match.run_for(1s);
+  EXPECT_EQ(match.config.count_voters(), 5U);
+  for (const VoterEndpoint& witness : witnesses) {
+    EXPECT_EQ(match.config.find_voter(witness.id), nullptr);
   }
 }
 
