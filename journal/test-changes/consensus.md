@@ -28,3 +28,5 @@ voters: down (`can_vote`), unreachable from one machine (`can_reach_voters`), sl
 | `MatchEndsOnlyOnceItsLastFrameIsSaved` | Ported | Publication takes one more fsync (400 ms here), which the test asserts. |
 | `TickCostsOneMessageEachWayPerStandbyAndNoTimeout`, `TickAllocatesNothingOnAnyReplica` | Ported | They include the queries of witnesses. |
 | `LoadThatKillsItsProcessWithoutANoticeCostsThreeNodes` | Changed | Silence no longer aborts. The abort follows the restart of the three nodes. |
+| `LostNoticesCauseNoTakeover` | Changed layout | Two standbys, because an only standby needs no notice (P9). `OnlyStandbyLeadsAfterTheAcceptRequestAlone` is new. |
+| `SlowMachineKnownIssueTest.LargeFramesCrossALongAndLossyPath` (simulation) | Now passing | In `LossyPathTest`, with the first three seeds, of which all failed in 0.4.0. |

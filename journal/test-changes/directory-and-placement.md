@@ -14,6 +14,7 @@
 | `ZoneReturnKnownIssueTest.*` (two) | Now passing | The search reads the cached list. | The same names in `ZoneReturnTest` |
 | `ExpiredCostKnownIssueTest.BurstOfCreationsIsNotRefusedForAnExpiredCost` | Now passing | An expired cost applies only to the same settings. | The same name in `ExpiredCostTest` |
 | `KeyMonitorTest.*`, `LoadBalancerTest.CordonedWorkerTakesNoPrimary`, `PlacementTest.CordonedNode*` | Ported | A keyring or a cordon reaches the control plane too. No assertion changed. | |
-| `FleetPlacementTest.StandbysAreFoundAfterTheLossOfMostWorkers`, `.FailoverFindsAStandbyAfterEveryOtherWorkerHasRestarted` | **Now expected to fail** with the same trigger | The trigger also takes the witnesses, so the match loses its quorum. Both passed with etcd. | `LostQuorumKnownIssue/MassFailureTest.*`; `WitnessesSurvive/MassFailureTest.*` keeps the witnesses running, with the same limits. |
+| `FleetPlacementTest.FailoverFindsAStandbyAfterEveryOtherWorkerHasRestarted` | Moved unchanged | | The same name in `MassFailureTest` |
+| `FleetPlacementTest.StandbysAreFoundAfterTheLossOfMostWorkers` | **Weaker** | The trigger takes the standby and the witnesses, so the match loses its quorum. It passed with etcd. | The same name in `MassFailureTest` spares the witnesses. `MatchWithoutAQuorum*` (two) assert what the full trigger gives. |
 | `PlacementTest.CreationCostsOneReadAndOneWrite` | Unchanged | The limit of 120 requests for 50 creations includes the reports. | |
 | `PlacementTest.CreateNamesTheBuildThatNoNodeRuns` | Changed | Expects `invalid_argument`, which invites no retry. | |
