@@ -30,3 +30,4 @@ voters: down (`can_vote`), unreachable from one machine (`can_reach_voters`), sl
 | `LoadThatKillsItsProcessWithoutANoticeCostsThreeNodes` | Changed | Silence no longer aborts. The abort follows the restart of the three nodes. |
 | `LostNoticesCauseNoTakeover` | Changed layout | Two standbys, because an only standby needs no notice (P9). `OnlyStandbyLeadsAfterTheAcceptRequestAlone` is new. |
 | `SlowMachineKnownIssueTest.LargeFramesCrossALongAndLossyPath` (simulation) | Now passing | In `LossyPathTest`, with the first three seeds, of which all failed in 0.4.0. |
+| `EventPageTest.PageIsShortAndNotTheLastIfItsPartsTakeTooLong` (node) | **Changed trigger** | At 500 kbit/s the whole page now arrives in time, so the link has 300 kbit/s. The assertions are the same. |

@@ -139,7 +139,7 @@ TEST_F(EventPageTest, StandbyServesNoUnsavedEvent) {
 TEST_F(EventPageTest, PageIsShortAndNotTheLastIfItsPartsTakeTooLong) {
   start_match({.cluster = {.link_rtt_ms = 60}});
   append_events(play_events(1000), live_events);
-  set_member_conditions({.egress_kbit_s = 500});
+  set_member_conditions({.egress_kbit_s = 300});
   const EventPage page = read_page(1, node_index);
   EXPECT_FALSE(page.is_last_page);
   std::vector<Event> page_events;
