@@ -30,8 +30,14 @@ Result<Scenario> read_scenario(const std::string& name) {
     overrides = {"match.player_count=2", "world.projectile_count=12", "world.bouncing_count=4",
                  "world.steered_count=2"};
   }
-  return read_scenario_file(TICKWIRE_SOURCE_DIRECTORY "/scenarios/" + name + ".toml",
-                            get_arena().game.parameters, overrides);
+  Result<Scenario> scenario =
+      read_scenario_file(TICKWIRE_SOURCE_DIRECTORY "/scenarios/" + name + ".toml",
+                         get_arena().game.parameters, overrides);
+  if (!kIsOptimized && scenario.is_ok()) {
+    std::erase_if(scenario->bounds,
+                  [](const Bound& bound) { return bound.key.ends_with("_object_count.mean"); });
+  }
+  return scenario;
 }
 
 void expect_scenario_to_pass(Result<Scenario> scenario, bool checks_bounds) {

@@ -53,6 +53,17 @@ TEST_F(SweepFindingTest, MatchEndsIfOnlyTheDiskOfAKilledPrimaryLinksTwoRecords) 
   expect_no_failure(10);
 }
 
+// The second primary has two voters, and dies while it adds a witness. Its standby may have
+// accepted that value, and must decide it once the primary's node has restarted.
+TEST_F(SweepFindingTest, ProposedWitnessOutlivesALongOutageOfItsProposer) {
+  scenario.cluster = {.node_count = 4, .link_rtt_ms = 7};
+  scenario.duration_s = 16;
+  scenario.faults = {
+      {.at_s = 0.4, .action = kKill},
+      {.at_s = 0.4, .action = kKill, .duration_s = 12, .on = FaultTrigger::kReconfiguration}};
+  expect_no_failure(10);
+}
+
 // The disk of the second primary may go back to the first record, whose other voter has stopped.
 TEST_F(SweepFindingTest, StaleDiskDoesNotAbortAMatchThatHasContinued) {
   scenario.faults = {{.at_s = 1, .action = kKill, .duration_s = 0.1},

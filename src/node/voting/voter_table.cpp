@@ -115,8 +115,10 @@ VoterId VoterTable::create_witness(const CreateWitnessRequest& request) {
     return 0;
   }
   const VoterId id = context_.io.get_entropy().draw_id();
-  create_voter(request.match_id, request.record.config.incarnation, id)
-      ->adopt_record(request.record, context_.get_now());
+  const std::shared_ptr<Voter> voter =
+      create_voter(request.match_id, request.record.config.incarnation, id);
+  voter->adopt_record(request.record, context_.get_now());
+  voter->await_next_record();
   return id;
 }
 

@@ -104,7 +104,7 @@ void Voter::store_if_newer(const MatchConfig& config, Revision revision, TimePoi
       record_.config.is_final() || is_stopped_) {
     return;
   }
-  if (is_listed()) {
+  if (is_listed() || dismissal_time_ == kNever) {
     dismissal_time_ = now + kDismissalTimeout;
   }
   record_ = {config, revision};

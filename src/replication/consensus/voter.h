@@ -62,6 +62,9 @@ class Voter {
   // If the voter has been removed, passes its linked revision to the replicas, which no longer
   // query it. Call it periodically, since the messages may be lost.
   void announce_link_if_removed();
+  // Suspends kDismissalTimeout until the next record. An accepted value may list a new witness, and
+  // be decided much later.
+  void await_next_record() { dismissal_time_ = kNever; }
   // Asks the primary to replace this witness.
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   // Freezes the record for outcome recovery: the replica is discarded, and requests get VoterGone.

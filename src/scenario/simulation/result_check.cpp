@@ -68,7 +68,7 @@ std::set<std::string> list_match_ids(SimulatedCluster& cluster, const PlayerReco
 
 // Sends no request about a finished match, because that could be what stops its replicas.
 Status end_running_matches(SimulatedCluster& cluster, const PlayerRecord& players, int node_index,
-                           bool accepts_unresolved) {
+                           bool accepts_unresolved, const DataLosses& losses) {
   Status status;
   for (const std::string& match_id : list_match_ids(cluster, players)) {
     const MatchRecord record = cluster.get_record(match_id);
@@ -77,6 +77,10 @@ Status end_running_matches(SimulatedCluster& cluster, const PlayerRecord& player
     }
     cluster.call_node(node_index, EndMatchRequest{match_id});
     if (accepts_unresolved && has_lost_quorum(cluster, record.config)) {
+      if (losses.has_lost_two_disks &&
+          !cluster.get_store().get_data().execute(StoreGetMatch{match_id})->match) {
+        continue;  // No copy of its record may be left.
+      }
       const ControlResponse response = cluster.call_node(node_index, GetMatchRequest{match_id});
       if (const auto* const match = std::get_if<MatchStatus>(&response.body);
           match != nullptr && match->summary.phase == MatchPhase::kUnresolved) {
@@ -148,7 +152,7 @@ std::vector<std::string> check_results(SimulatedCluster& cluster, const ClusterS
   const auto stop_matches = [&](bool accepts_unresolved) {
     return poll_until_ok(cluster, [&](int node_index) {
       TICKWIRE_RETURN_IF_ERROR(
-          end_running_matches(cluster, players, node_index, accepts_unresolved));
+          end_running_matches(cluster, players, node_index, accepts_unresolved, losses));
       return losses.has_reused_id ? Status() : find_primary(cluster, section);
     });
   };
