@@ -19,11 +19,14 @@ namespace {
 constexpr EventSequence kEventCount = 12'000;
 constexpr EventSequence kPageEventCount = 1'500;
 constexpr std::size_t kPayloadBytes = 18;
+constexpr std::uint64_t kEndsPerReport = 50;
+constexpr std::uint64_t kRunningMatchCount = 10'000;
 
 struct Options {
   std::size_t row_count = 5'000'000;
   int id_rate = 1000;
   int result_rate = 70;
+  bool ends_matches = false;
   int interval_count = 10;
   int interval_s = 60;
 };
@@ -69,24 +72,28 @@ class Benchmark {
     fill_store();
     const TimePoint start_time = read_monotonic_clock();
     std::vector<std::jthread> threads;
-    // Operations start on a fixed schedule, and `lag` shows if the store falls behind it.
-    const auto start_threads = [&](int count, double rate, auto operation) {
+    // Operations start on a fixed schedule, and the lags show if the store falls behind it.
+    const auto start_threads = [&](const char* lag_name, int count, double rate, auto operation) {
       for (int index = 0; index < count; ++index) {
         threads.emplace_back([=, this](const std::stop_token& stop) {
           StoreClient client(store_);
           for (std::uint64_t number = index; !stop.stop_requested(); number += count) {
             const TimePoint time = start_time + from_seconds(static_cast<double>(number) / rate);
             std::this_thread::sleep_until(time);
-            record_latency("lag", time);
+            record_latency(lag_name, time);
             (this->*operation)(client, number);
           }
         });
       }
     };
-    start_threads(32, options_.id_rate, &Benchmark::register_id);
-    start_threads(16, options_.result_rate, &Benchmark::finish_match);
+    start_threads("lag of ids", 32, options_.id_rate, &Benchmark::register_id);
+    start_threads("lag of results", 16, options_.result_rate, &Benchmark::finish_match);
+    start_threads("lag of ends", options_.ends_matches ? 8 : 0,
+                  options_.id_rate / static_cast<double>(kEndsPerReport),
+                  &Benchmark::end_unused_matches);
     start_threads(
-        1, (options_.id_rate + options_.result_rate) / static_cast<double>(StorePrune().limit),
+        "lag of prunes", 1,
+        (options_.id_rate + options_.result_rate) / static_cast<double>(StorePrune().limit),
         &Benchmark::prune_and_list);
     for (int interval = 1; interval <= options_.interval_count; ++interval) {
       const Duration cpu_time = postgres_->get_usage().cpu_time;
@@ -133,7 +140,22 @@ class Benchmark {
 
   void register_id(StoreClient& client, std::uint64_t number) {
     const StoreRegisterMatch request{make_match_id('i', number), 1, running_};
-    check(call_store(client, "register", request).record == running_, "an id has another owner");
+    check(call_store(client, "register", request).record.incarnation == running_.incarnation,
+          "an id has another owner");
+  }
+
+  // Ends the matches of `register_id` without a result, so that their number stays constant.
+  void end_unused_matches(StoreClient& client, std::uint64_t number) {
+    StoreReportMatches request;
+    for (std::uint64_t index = std::max(number * kEndsPerReport, kRunningMatchCount);
+         index < (number + 1) * kEndsPerReport; ++index) {
+      request.reports.push_back({.match_id = make_match_id('i', index - kRunningMatchCount),
+                                 .revision = 2,
+                                 .record = ended_,
+                                 .is_unused = true});
+    }
+    check(std::ranges::all_of(call_store(client, "end", request), &MatchReceipt::is_acknowledged),
+          "an unused match is not acknowledged");
   }
 
   void finish_match(StoreClient& client, std::uint64_t number) {
@@ -177,7 +199,7 @@ class Benchmark {
                           ', ' ORDER BY relname) FROM pg_stat_user_tables)"));
     const std::scoped_lock lock(mutex_);
     for (const auto& [name, histogram] : std::exchange(latencies_ms_, {})) {
-      fmt::print("  {:<12}{:>6}/s  p50 {:7.1f}  p99 {:7.1f}  max {:7.1f} ms\n", name,
+      fmt::print("  {:<15}{:>6}/s  p50 {:7.1f}  p99 {:7.1f}  max {:7.1f} ms\n", name,
                  histogram.get_count() / options_.interval_s, histogram.get_percentile(0.5),
                  histogram.get_percentile(0.99), histogram.get_max());
     }
@@ -212,6 +234,8 @@ int main(int argc, char** argv) {
   command.add_option("--ids", options.id_rate, "New ids per second")->check(CLI::PositiveNumber);
   command.add_option("--results", options.result_rate, "Results per second")
       ->check(CLI::PositiveNumber);
+  command.add_flag("--end-matches", options.ends_matches,
+                   "End the match of each new id, without a result, once 10,000 are running");
   command.add_option("--intervals", options.interval_count, "Reports to print");
   command.add_option("--interval-s", options.interval_s, "Their interval")
       ->check(CLI::PositiveNumber);

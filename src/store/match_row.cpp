@@ -50,7 +50,7 @@ MatchReceipt make_receipt(const MatchRow& row, std::size_t copy_count) {
 void refresh_live_time(SqlTransaction& transaction, const MatchReport& report, const MatchRow& row,
                        WallTime now) {
   if (report.activity == MatchActivity::kLive && !row.has_final_record()) {
-    transaction.execute(R"(UPDATE tickwire_unfinished_matches SET live_time = $3
+    transaction.enqueue(R"(UPDATE tickwire_unfinished_matches SET live_time = $3
                            WHERE match_id = $1 AND ordinal = $2)",
                         report.match_id, row.ordinal, now);
   }
@@ -73,15 +73,15 @@ std::optional<MatchReceipt> apply_repeated_report(SqlTransaction& transaction,
 }
 
 void delete_uploads(SqlTransaction& transaction, const std::string& match_id, std::size_t ordinal) {
-  transaction.execute("DELETE FROM tickwire_event_pages WHERE match_id = $1 AND ordinal = $2",
+  transaction.enqueue("DELETE FROM tickwire_event_pages WHERE match_id = $1 AND ordinal = $2",
                       match_id, ordinal);
-  transaction.execute("DELETE FROM tickwire_uploads WHERE match_id = $1 AND ordinal = $2", match_id,
+  transaction.enqueue("DELETE FROM tickwire_uploads WHERE match_id = $1 AND ordinal = $2", match_id,
                       ordinal);
 }
 
 void delete_live_time(SqlTransaction& transaction, const std::string& match_id,
                       std::size_t ordinal) {
-  transaction.execute(
+  transaction.enqueue(
       "DELETE FROM tickwire_unfinished_matches WHERE match_id = $1 AND ordinal = $2", match_id,
       ordinal);
 }
@@ -89,7 +89,7 @@ void delete_live_time(SqlTransaction& transaction, const std::string& match_id,
 LockedMatch::LockedMatch(SqlTransaction& transaction, const ClusterRow& cluster,
                          const std::string& match_id, std::optional<Incarnation> incarnation)
     : transaction_(transaction), cluster_(cluster) {
-  transaction_.execute("SELECT tickwire_lock($1)", match_id);
+  transaction_.enqueue("SELECT tickwire_lock($1)", match_id);
   row_.match.match_id = match_id;
   for (MatchRow& row :
        select_match_rows(transaction_, "WHERE match_id = $1 ORDER BY ordinal", match_id)) {
@@ -216,7 +216,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
     save_row();
   }
   if (is_new && !row_.has_final_record()) {
-    transaction_.execute("INSERT INTO tickwire_unfinished_matches VALUES ($1, $2, $3)",
+    transaction_.enqueue("INSERT INTO tickwire_unfinished_matches VALUES ($1, $2, $3)",
                          match.match_id, row_.ordinal, cluster_.now);
   } else if (!was_final && row_.has_final_record()) {
     delete_live_time(transaction_, match.match_id, row_.ordinal);
@@ -318,7 +318,7 @@ std::optional<EventSequence> LockedMatch::continue_upload(const ResultCopy& copy
   Upload& upload = uploads_[index];
   if (first_event == upload.next_event && needs_pages(upload)) {
     for (const UploadPage& page : pages) {
-      transaction_.execute("INSERT INTO tickwire_event_pages VALUES ($1, $2, $3, $4, $5, $6)",
+      transaction_.enqueue("INSERT INTO tickwire_event_pages VALUES ($1, $2, $3, $4, $5, $6)",
                            row_.match.match_id, row_.ordinal, index,
                            upload.next_event + page.event_count, upload.next_event, page.events);
       upload.next_event += page.event_count;
@@ -332,7 +332,7 @@ std::optional<EventSequence> LockedMatch::continue_upload(const ResultCopy& copy
     is_changed = true;
   }
   if (is_changed) {
-    transaction_.execute(R"(INSERT INTO tickwire_uploads VALUES ($1, $2, $3, $4, $5, $6)
+    transaction_.enqueue(R"(INSERT INTO tickwire_uploads VALUES ($1, $2, $3, $4, $5, $6)
                             ON CONFLICT (match_id, ordinal, upload_index)
                             DO UPDATE SET next_event = $5, is_finished = $6)",
                          row_.match.match_id, row_.ordinal, index, serialize(copy),
@@ -353,7 +353,7 @@ void LockedMatch::set_acknowledged(bool is_acknowledged) {
 void LockedMatch::save_row() {
   const StoredMatch& match = row_.match;
   has_row_ = true;
-  transaction_.execute(
+  transaction_.enqueue(
       R"(INSERT INTO tickwire_matches VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)
          ON CONFLICT (match_id, ordinal) DO UPDATE SET revision = $4, phase = $5, record = $6,
            result_revision = $7, is_complete = $8, acknowledgement_time = $9, read_state = $10)",

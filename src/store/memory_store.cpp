@@ -55,7 +55,7 @@ void MemoryStore::clear() { restore_backup(empty_backup_); }
 
 void MemoryStore::delete_match(const std::string& match_id) {
   SqlTransaction transaction(*connection_);
-  transaction.execute("DELETE FROM tickwire_matches WHERE match_id = $1", match_id);
+  transaction.enqueue("DELETE FROM tickwire_matches WHERE match_id = $1", match_id);
   const Status status = transaction.commit();
   check(status.is_ok(), status.get_message());
 }

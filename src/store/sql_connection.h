@@ -18,7 +18,6 @@ using SqlRow = std::vector<SqlValue>;
 
 struct SqlResult {
   std::vector<SqlRow> rows;
-  bool has_written = false;
 };
 
 enum class SqlDialect : std::uint8_t { kPostgresql, kSqlite };
@@ -38,6 +37,11 @@ class SqlConnection {
   // `sql` is one statement, whose parameters are $1, $2 and so on.
   virtual Result<SqlResult> execute(const std::string& sql,
                                     std::span<const SqlParameter> parameters) = 0;
+  // The same without a result. The statement, and its error, may wait for the next `execute`, which
+  // saves a round trip. After an error, the later statements have not run.
+  virtual Status enqueue(const std::string& sql, std::span<const SqlParameter> parameters) {
+    return execute(sql, parameters).get_status();
+  }
 };
 
 }  // namespace tickwire

@@ -68,7 +68,7 @@ class RequestHandler {
 
   // A heartbeat that was delayed past its run's deregistration does not undo it.
   Response operator()(const StoreHeartbeat& request) {
-    transaction_.execute(
+    transaction_.enqueue(
         R"(INSERT INTO tickwire_nodes AS stored VALUES ($1, $2, $3, $4, $5, $4, 0, 0)
            ON CONFLICT (node) DO UPDATE SET
              run_id = $2, record = $3, heartbeat_time = $4, expiry_time = $5, is_deregistered = 0,
@@ -81,7 +81,7 @@ class RequestHandler {
   }
 
   Response operator()(const StoreDeregisterNode& request) {
-    transaction_.execute(R"(UPDATE tickwire_nodes SET is_deregistered = 1, change_time = $3
+    transaction_.enqueue(R"(UPDATE tickwire_nodes SET is_deregistered = 1, change_time = $3
                             WHERE node = $1 AND run_id = $2)",
                          request.node, request.run_id, cluster_.now);
     return {std::monostate()};
@@ -153,7 +153,7 @@ class RequestHandler {
   }
 
   Response operator()(const StoreFinishReconciliation& request) {
-    transaction_.execute("UPDATE tickwire_nodes SET reconciliation_time = $2 WHERE node = $1",
+    transaction_.enqueue("UPDATE tickwire_nodes SET reconciliation_time = $2 WHERE node = $1",
                          request.node, cluster_.now - request.duration);
     return {std::monostate()};
   }
@@ -221,16 +221,16 @@ class RequestHandler {
         watermark, limit);
     PruneProgress progress{.has_more = ids.size() == limit};
     for (const auto& [match_id] : std::set(ids.begin(), ids.end())) {
-      transaction_.execute("SELECT tickwire_lock($1)", match_id);
+      transaction_.enqueue("SELECT tickwire_lock($1)", match_id);
       progress.match_count += transaction_
                                   .execute("DELETE FROM tickwire_matches WHERE match_id = $2 AND " +
                                                is_prunable + " RETURNING ordinal",
                                            watermark, match_id)
                                   .size();
     }
-    transaction_.execute("DELETE FROM tickwire_nodes WHERE heartbeat_time <= $1",
+    transaction_.enqueue("DELETE FROM tickwire_nodes WHERE heartbeat_time <= $1",
                          cluster_.now - kNodeRetention);
-    transaction_.execute(
+    transaction_.enqueue(
         "UPDATE tickwire_cluster SET prune_watermark = $1 WHERE prune_watermark < $1", watermark);
     return {progress};
   }
@@ -251,7 +251,7 @@ class RequestHandler {
     if (request.is_recovering) {
       cluster_.recovery_time = cluster_.now;
     }
-    transaction_.execute("UPDATE tickwire_cluster SET is_recovering = $1, recovery_time = $2",
+    transaction_.enqueue("UPDATE tickwire_cluster SET is_recovering = $1, recovery_time = $2",
                          cluster_.is_recovering, cluster_.recovery_time);
     return (*this)(StoreGetState());
   }

@@ -17,8 +17,18 @@ class SqlTransaction {
   SqlTransaction(const SqlTransaction&) = delete;
   SqlTransaction& operator=(const SqlTransaction&) = delete;
   ~SqlTransaction() {
-    if (!is_committed_) {
+    // The error of an enqueued statement skips the first attempt.
+    if (!is_committed_ && !connection_.execute("ROLLBACK", {}).is_ok()) {
       std::ignore = connection_.execute("ROLLBACK", {});
+    }
+  }
+
+  // For a statement whose rows are not needed. Its error may appear only at a later statement.
+  template <class... Parameters>
+  void enqueue(const std::string& sql, const Parameters&... parameters) {
+    if (status_.is_ok()) {
+      const std::array<SqlParameter, sizeof...(Parameters)> values{to_parameter(parameters)...};
+      status_ = connection_.enqueue(sql, values);
     }
   }
 
@@ -35,7 +45,6 @@ class SqlTransaction {
       fail(result.get_status());
       return rows;
     }
-    has_written_ |= result->has_written;
     for (SqlRow& row : result->rows) {
       [&]<std::size_t... Index>(std::index_sequence<Index...>) {
         rows.emplace_back(read_column<Columns>(row.at(Index))...);
@@ -54,9 +63,7 @@ class SqlTransaction {
   // PostgreSQL can show a commit that no standby has, and a deposed primary still answers reads.
   // The log is replicated in order, so one replicated write confirms all that was read before it.
   Status commit() {
-    if (!has_written_) {
-      execute("SELECT tickwire_confirm()");
-    }
+    enqueue("SELECT tickwire_confirm()");
     execute("COMMIT");
     is_committed_ = status_.is_ok();
     return status_;
@@ -97,7 +104,6 @@ class SqlTransaction {
 
   SqlConnection& connection_;
   Status status_;
-  bool has_written_ = false;
   bool is_committed_ = false;
 };
 

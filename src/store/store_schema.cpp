@@ -55,6 +55,8 @@ constexpr std::array kPostgresqlStatements{
     "ALTER TABLE tickwire_event_pages ALTER events SET STORAGE EXTERNAL",
     // Truncation by a vacuum takes an exclusive lock on the table.
     "ALTER TABLE tickwire_event_pages SET (vacuum_truncate = off, toast.vacuum_truncate = off)",
+    // By default the table would grow by a fifth before the space of pruned rows is reused.
+    "ALTER TABLE tickwire_matches SET (autovacuum_vacuum_scale_factor = 0.02)",
     "ALTER TABLE tickwire_nodes SET (fillfactor = 50)",
     "ALTER TABLE tickwire_unfinished_matches SET (fillfactor = 50)",
 };

@@ -8,6 +8,7 @@
 #include "runtime/process/diagnostics.h"
 #include "runtime/sql/postgres_connection.h"
 #include "store/silencing_proxy.h"
+#include "store/sql_transaction.h"
 #include "store/store_fixture.h"
 
 namespace tickwire::test {
@@ -179,6 +180,29 @@ TEST_F(PostgresTest, LockOfAPausedNodeIsReleased) {
   ASSERT_TRUE(paused_node->query_text("SELECT tickwire_lock('m')").is_ok());
   EXPECT_EQ(get_code(StoreRegisterMatch{"m", 1, running}), StatusCode::kOk);
   EXPECT_FALSE(paused_node->query_text("COMMIT").is_ok());
+}
+
+TEST_F(PostgresTest, ErrorOfAnEnqueuedStatementCommitsNothingAndKeepsTheConnection) {
+  start_store();
+  const auto connection = *PostgresConnection::connect(parse_postgres_url(options.url)->front());
+  const auto enqueue_statements = [](SqlTransaction& transaction, int divisor) {
+    transaction.enqueue("UPDATE tickwire_cluster SET recovery_time = recovery_time + 1");
+    transaction.enqueue("SELECT 1 / $1", divisor);
+  };
+  // Only the later rounds find their statements prepared, and so send them together.
+  for (int round = 0; round < 2; ++round) {
+    {
+      SqlTransaction abandoned(*connection);
+      enqueue_statements(abandoned, 0);
+    }
+    for (const int divisor : {1, 0}) {
+      SqlTransaction transaction(*connection);
+      enqueue_statements(transaction, divisor);
+      EXPECT_THAT(transaction.commit().get_message(),
+                  testing::Conditional(divisor == 0, HasSubstr("division by zero"), ""));
+    }
+  }
+  EXPECT_EQ(*connection->query_text("SELECT recovery_time FROM tickwire_cluster"), "2");
 }
 
 TEST_F(PostgresTest, BurstUsesAtMostTwoConnections) {

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstring>
+#include <numeric>
 
 #include "common/error.h"
 #include "common/overloaded.h"
@@ -20,11 +21,14 @@ constexpr Oid kTextOid = 25;
 constexpr int kBinaryFormat = 1;
 // The kernel of a paused server still acknowledges a short statement.
 constexpr int kMinProgressBytes = 1024;
+// The server's idle timeout does not run between the statements of a pipeline. So those must leave
+// in one write, or a node that is paused between two writes would keep its locks.
+constexpr std::size_t kMaxPipelinedBytes = 7000;
+constexpr std::size_t kStatementOverheadBytes = 128;
 
 // The server's defaults must not weaken a commit or hide its warning. The timeouts release the
 // locks of a node that is paused or cut off.
-constexpr const char* kBeginStatements = R"(
-    BEGIN ISOLATION LEVEL READ COMMITTED;
+constexpr const char* kSettingsStatement = R"(
     SELECT current_setting('synchronous_standby_names'),
            set_config('synchronous_commit', 'on', true),
            set_config('client_min_messages', 'warning', true),
@@ -38,7 +42,8 @@ constexpr const char* kBeginStatements = R"(
 constexpr const char* kSessionStatements = R"(
     SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 1; SET tcp_user_timeout = 10000;
     SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off;
-    SET enable_mergejoin = off; SET jit = off; SET max_parallel_workers_per_gather = 0)";
+    SET enable_mergejoin = off; SET jit = off;
+    SET plan_cache_mode = force_generic_plan; SET max_parallel_workers_per_gather = 0)";
 
 std::string get_error_field(const PGresult* result, int field) {
   const char* const value = PQresultErrorField(result, field);
@@ -52,10 +57,7 @@ int count_unacknowledged_bytes(int socket) {
 }
 
 SqlResult read_rows(PGresult* result) {
-  const std::string_view command = PQcmdStatus(result);
-  const std::string_view row_count = PQcmdTuples(result);
-  SqlResult rows{std::vector<SqlRow>(PQntuples(result)),
-                 !command.starts_with("SELECT") && !row_count.empty() && row_count != "0"};
+  SqlResult rows{std::vector<SqlRow>(PQntuples(result))};
   for (int row = 0; row < PQntuples(result); ++row) {
     for (int column = 0; column < PQnfields(result); ++column) {
       std::string value(PQgetvalue(result, row, column), PQgetlength(result, row, column));
@@ -111,20 +113,32 @@ Result<std::unique_ptr<PostgresConnection>> PostgresConnection::connect(
 PostgresConnection::~PostgresConnection() { PQfinish(connection_); }
 
 Status PostgresConnection::begin_transaction() {
-  const Result<std::string> standby_names = query_text(kBeginStatements);
-  TICKWIRE_RETURN_IF_ERROR(standby_names);
-  if (options_.requires_synchronous_standby && standby_names->empty()) {
-    return make_error(StatusCode::kUnavailable,
-                      "the store at {} has an empty synchronous_standby_names; configure a "
-                      "synchronous standby, or set store.require_synchronous_standby to false if "
-                      "the database is replicated by other means",
-                      server_);
-  }
+  TICKWIRE_RETURN_IF_ERROR(enqueue("BEGIN ISOLATION LEVEL READ COMMITTED", {}));
+  TICKWIRE_RETURN_IF_ERROR(enqueue(kSettingsStatement, {}));
+  settings_index_ = pipelined_count_ - 1;
   return {};
 }
 
 Result<SqlResult> PostgresConnection::execute(const std::string& sql,
                                               std::span<const SqlParameter> parameters) {
+  warning_.clear();
+  TICKWIRE_RETURN_IF_ERROR(send_statement(sql, parameters));
+  Result<SqlResult> result = flush_pipeline();
+  // If its wait for a standby is cancelled, a COMMIT succeeds with a warning.
+  if (sql == "COMMIT" && !warning_.empty()) {
+    return fail("a commit may be unreplicated: " + warning_);
+  }
+  return result;
+}
+
+Status PostgresConnection::enqueue(const std::string& sql,
+                                   std::span<const SqlParameter> parameters) {
+  TICKWIRE_RETURN_IF_ERROR(send_statement(sql, parameters));
+  return pipelined_bytes_ > kMaxPipelinedBytes ? flush_pipeline().get_status() : Status();
+}
+
+Status PostgresConnection::send_statement(const std::string& sql,
+                                          std::span<const SqlParameter> parameters) {
   TICKWIRE_RETURN_IF_ERROR(failure_);
   std::vector<Oid> types;
   std::vector<const char*> values;
@@ -147,21 +161,53 @@ Result<SqlResult> PostgresConnection::execute(const std::string& sql,
         parameter);
   }
   const std::vector<int> formats(parameters.size(), kBinaryFormat);
+  const std::size_t byte_count = std::reduce(sizes.begin(), sizes.end(), kStatementOverheadBytes);
+  if (!statement_names_.contains(sql) || pipelined_bytes_ + byte_count > kMaxPipelinedBytes) {
+    TICKWIRE_RETURN_IF_ERROR(flush_pipeline());
+  }
   const Result<std::string> name = prepare_statement(sql, types);
   TICKWIRE_RETURN_IF_ERROR(name);
-  warning_.clear();
-  Result<SqlResult> result = receive_result(
+  if (PQenterPipelineMode(connection_) != 1 ||
       PQsendQueryPrepared(connection_, name->c_str(), static_cast<int>(parameters.size()),
-                          values.data(), sizes.data(), formats.data(), kBinaryFormat) == 1);
-  // If its wait for a standby is cancelled, a COMMIT succeeds with a warning.
-  if (sql == "COMMIT" && !warning_.empty()) {
-    return fail("a commit may be unreplicated: " + warning_);
+                          values.data(), sizes.data(), formats.data(), kBinaryFormat) != 1) {
+    return fail(PQerrorMessage(connection_));
   }
-  return result;
+  ++pipelined_count_;
+  pipelined_bytes_ += byte_count;
+  return {};
+}
+
+Result<SqlResult> PostgresConnection::flush_pipeline() {
+  Result<SqlResult> result = SqlResult();
+  if (pipelined_count_ == 0) {
+    return result;
+  }
+  const bool is_sent = PQpipelineSync(connection_) == 1;
+  // The last result is that of the synchronization point.
+  for (std::size_t index = 0; index <= pipelined_count_; ++index) {
+    Result<SqlResult> next = receive_result(is_sent);
+    TICKWIRE_RETURN_IF_ERROR(failure_);
+    if (index == settings_index_ && next.is_ok() && options_.requires_synchronous_standby &&
+        next->rows.at(0).at(0) == SqlValue("")) {
+      next = make_error(StatusCode::kUnavailable,
+                        "the store at {} has an empty synchronous_standby_names; configure a "
+                        "synchronous standby, or set store.require_synchronous_standby to false if "
+                        "the database is replicated by other means",
+                        server_);
+    }
+    if (result.is_ok() && index < pipelined_count_) {
+      result = std::move(next);
+    }
+  }
+  pipelined_count_ = pipelined_bytes_ = 0;
+  settings_index_.reset();
+  return PQexitPipelineMode(connection_) == 1 ? std::move(result)
+                                              : fail(PQerrorMessage(connection_));
 }
 
 Result<std::string> PostgresConnection::query_text(const std::string& sql) {
   TICKWIRE_RETURN_IF_ERROR(failure_);
+  TICKWIRE_RETURN_IF_ERROR(flush_pipeline());
   const Result<SqlResult> result = receive_result(PQsendQuery(connection_, sql.c_str()) == 1);
   TICKWIRE_RETURN_IF_ERROR(result);
   return result->rows.empty() ? "" : std::get<std::string>(result->rows.front().at(0));
@@ -213,6 +259,9 @@ Result<SqlResult> PostgresConnection::receive_result(bool is_sent) {
       is_sent = PQconsumeInput(connection_) == 1;
     } else if (PGresult* const next = PQgetResult(connection_)) {
       result.reset(next);
+      if (PQresultStatus(next) == PGRES_PIPELINE_SYNC) {  // No null result follows it.
+        return SqlResult();
+      }
     } else {
       break;
     }
@@ -220,6 +269,9 @@ Result<SqlResult> PostgresConnection::receive_result(bool is_sent) {
   const ExecStatusType status = PQresultStatus(result.get());
   if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK) {
     return read_rows(result.get());
+  }
+  if (status == PGRES_PIPELINE_ABORTED) {
+    return Status(StatusCode::kUnavailable, "an earlier statement has failed");
   }
   const std::string state = get_error_field(result.get(), PG_DIAG_SQLSTATE);
   const std::string message = get_error_field(result.get(), PG_DIAG_MESSAGE_PRIMARY);

@@ -32,6 +32,7 @@ class PostgresConnection final : public SqlConnection {
   Status begin_transaction() override;
   Result<SqlResult> execute(const std::string& sql,
                             std::span<const SqlParameter> parameters) override;
+  Status enqueue(const std::string& sql, std::span<const SqlParameter> parameters) override;
   // Runs statements without parameters. Returns the first value of the last one as text, or "".
   Result<std::string> query_text(const std::string& sql);
 
@@ -39,6 +40,10 @@ class PostgresConnection final : public SqlConnection {
   PostgresConnection(std::string server, const PostgresConnectionOptions& options)
       : server_(std::move(server)), options_(options) {}
 
+  // Adds a statement to the pipeline, after flushing that if necessary.
+  Status send_statement(const std::string& sql, std::span<const SqlParameter> parameters);
+  // Runs the statements of the pipeline. Returns the rows of the last one, or the first error.
+  Result<SqlResult> flush_pipeline();
   // Returns the statement's name.
   Result<std::string> prepare_statement(const std::string& sql, std::span<const unsigned> types);
   Status wait_for_socket(short events);
@@ -49,8 +54,11 @@ class PostgresConnection final : public SqlConnection {
   std::string server_;
   PostgresConnectionOptions options_;
   pg_conn* connection_ = nullptr;
-  std::string warning_;  // The last one of the current statement.
+  std::string warning_;  // The last one of the current pipeline.
   Status failure_;
+  std::size_t pipelined_count_ = 0;  // Statements whose results have not been read.
+  std::size_t pipelined_bytes_ = 0;
+  std::optional<std::size_t> settings_index_;           // Of the statement that names the standbys.
   std::map<std::string, std::string> statement_names_;  // By their SQL.
 };
 
