@@ -52,7 +52,11 @@ of the ported tests noticed that they had changed the trigger to hide this.
 | --- | --- |
 | Mark the row when an upload changes a result that could have been read | The store cannot know that. It would refuse most aborts after a store outage, and miss a match that only the voters call unresolved. |
 | Accept the acknowledgement and keep the pages | Nobody would read them. |
-| **Record reads of incomplete results, and refuse while a later change is unread** | Complete results cost nothing. A read succeeds if the record fails, so a full store loses this protection and nothing else. |
+| **Record reads of incomplete results, and refuse while a later change is unread** | Complete results cost nothing. |
+
+At first a read succeeded if its record failed, to keep results readable in a full store. That lost unread events. Failing the
+read instead would have made a full store worse than in 0.4.0. Now the upload inserts a marker row, and the read deletes it: a
+deletion needs no space, so the read can wait for it.
 
 ## Left open
 

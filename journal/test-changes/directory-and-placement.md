@@ -10,7 +10,7 @@
 | `PlacementTest.RestoredRecordOfAnEarlierRunIsNoDuplicateName` | Ported | Also keeps the node from the store for the first 60 of the 100 s, and checks the other nodes' lists. | The same name in `NodeDirectoryTest` |
 | `PlacementTest.StoppedNodeLeavesNoKeyInTheStore` | Ported | The row stays, marked as deregistered, so that incremental lists report it. | `NodeDirectoryTest.StoppedNodeIsDeregistered` |
 | `FleetPlacementTest.NodeThatMovesToAnotherMachineDeletesItsPreviousKey` | Ported | There are no keys per machine. | `NodeDirectoryTest.NodeThatMovesToAnotherMachineReplacesItsRecord` |
-| `FleetPlacementKnownIssueTest.*` (two) | Now passing | Placement by reported load. The second test drops the sequential requests that only validated its refusals. | The same names in `FleetPlacementTest` |
+| `FleetPlacementKnownIssueTest.*` (two) | Now passing | Placement by reported load. The second test ends the matches of each burst, which keeps the capacity that its sequential requests used to prove. Without that, its 366 matches fill the three workers. | The same names in `FleetPlacementTest` |
 | `ZoneReturnKnownIssueTest.*` (two) | Now passing | The search reads the cached list. | The same names in `ZoneReturnTest` |
 | `ExpiredCostKnownIssueTest.BurstOfCreationsIsNotRefusedForAnExpiredCost` | Now passing | An expired cost applies only to the same settings. | The same name in `ExpiredCostTest` |
 | `KeyMonitorTest.*`, `LoadBalancerTest.CordonedWorkerTakesNoPrimary`, `PlacementTest.CordonedNode*` | Ported | A keyring or a cordon reaches the control plane too. No assertion changed. | |

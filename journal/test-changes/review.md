@@ -22,7 +22,7 @@ The review ran only the tests that it restored or questioned, with clang at -O1.
 
 | Finding | State |
 | --- | --- |
-| **Unread saved events could be deleted.** The ports of `ServedRangeTest` acknowledge with `result_revision`. With the old trigger, a plain acknowledgement covered events that had arrived after the read, and nothing reported it. | Fixed, unless the store is full at the first read. That case is an open regression: `UnrecordedReadKnownIssueTest` |
+| **Unread saved events could be deleted.** The ports of `ServedRangeTest` acknowledge with `result_revision`. With the old trigger, a plain acknowledgement covered events that had arrived after the read, and nothing reported it. | Fixed. `ServedRangeAfterRestoreTest` acknowledges without a revision, also if the store was full at the first read. |
 | **An exemption hid regressions.** The scenario check counted a throttled machine as a lost voter, so tests on two machines could not fail. `sweep_9056059` "passed" with a gap of 2,631 ms. Without the exemption it fails, as do two `SlowMachineScenarioTest` that passed in 0.4.0. No list named this. | The exemption is gone. Both regressions are fixed, and `sweep_9056059` is an expected failure again. |
 | A power loss before a new voter's entry is durable leaves the match `unresolved`, with every disk intact. 0.4.0 aborted it, and the port dropped that assertion. | Open regression: `AbortKnownIssueTest` |
 | `RepeatedHistoryRequestsLeaveNoBacklogOnASlowDisk` and `DeposedPrimaryReportsNoAbortOfAnEndedMatch` passed in 0.4.0, and became expected failures. | Open regressions, in the README. Neither loses data or gives a wrong outcome. |

@@ -119,7 +119,10 @@ LockedMatch::LockedMatch(SqlTransaction& transaction, const ClusterRow& cluster,
 
 MatchLookup LockedMatch::get_lookup() const {
   const bool has_result = has_row_ && !row_.match.is_acknowledged;
-  return {has_row_ ? std::optional(row_.match) : std::nullopt,
+  StoredMatch match = row_.match;
+  // The outcome may be among the rows that the nodes have yet to restore.
+  match.is_unresolved &= !cluster_.is_recovering;
+  return {has_row_ ? std::optional(std::move(match)) : std::nullopt,
           has_result ? merge_uploads(row_.match.record).result : StoredResult{},
           cluster_.is_recovering, cluster_.prune_watermark};
 }
@@ -176,7 +179,9 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
     return {.is_pruned = true, .next_events = next_events};
   }
   if (is_new && cluster_.prune_watermark != WallTime() && is_undated(report)) {
-    return {.next_events = next_events};
+    return {.is_pruned = report.first_report_time != WallTime() &&
+                         report.first_report_time < cluster_.prune_watermark,
+            .next_events = next_events};
   }
   StoredMatch& match = row_.match;
   const bool was_final = row_.has_final_record();
@@ -204,12 +209,16 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
     const bool has_new_content = !before.has_content_of(after);
     if (has_new_content || before.result.has_copy != after.result.has_copy) {
       ++match.result_revision;
-      match.read_state |= has_new_content && match.read_state != 0 ? kUnreadParts : 0;
+      match.read_state |= has_new_content && was_read_while_incomplete() ? kUnreadParts : 0;
       set_acknowledged(match.is_acknowledged && !has_new_content);
       is_changed = true;
     }
+    // A match that was acknowledged while it was unresolved has resumed, and its end will follow.
+    if (!was_final && match.record.phase == MatchPhase::kEnded && !after.result.is_over) {
+      set_acknowledged(false);
+    }
     row_.is_complete = row_.has_final_record() && !after.result.may_lack_events;
-    is_changed |= row_.is_complete;
+    is_changed |= row_.is_complete || start_tracking_reads(after.result);
   }
 
   if (is_changed) {
@@ -230,11 +239,35 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
   return receipt;
 }
 
+bool LockedMatch::was_read_while_incomplete() const {
+  return row_.match.read_state != 0 &&
+         transaction_
+             .execute("SELECT 1 FROM tickwire_unread_results WHERE match_id = $1 AND ordinal = $2",
+                      row_.match.match_id, row_.ordinal)
+             .empty();
+}
+
+bool LockedMatch::start_tracking_reads(const StoredResult& result) {
+  StoredMatch& match = row_.match;
+  const bool is_readable = match.record.phase == MatchPhase::kEnded
+                               ? result.is_over
+                               : row_.has_final_record() || match.is_unresolved || result.has_copy;
+  if (!is_readable || match.read_state != 0) {
+    return false;
+  }
+  match.read_state = kTracksReads;
+  transaction_.enqueue("INSERT INTO tickwire_unread_results VALUES ($1, $2)", match.match_id,
+                       row_.ordinal);
+  return true;
+}
+
 void LockedMatch::record_read(const StoreRecordRead& request) {
   StoredMatch& match = row_.match;
+  transaction_.enqueue("DELETE FROM tickwire_unread_results WHERE match_id = $1 AND ordinal = $2",
+                       match.match_id, row_.ordinal);
   const unsigned read_state = request.result_revision == match.result_revision
-                                  ? kWasReadIncomplete | (match.read_state & ~request.read_parts)
-                                  : kWasReadIncomplete | kUnreadParts;
+                                  ? kTracksReads | (match.read_state & ~request.read_parts)
+                                  : kTracksReads | kUnreadParts;
   if (has_row_ && std::exchange(match.read_state, read_state) != read_state) {
     save_row();
   }

@@ -75,6 +75,9 @@ class LockedMatch {
   [[nodiscard]] bool needs_pages(const Upload& upload) const;
   std::optional<EventSequence> continue_upload(const ResultCopy& copy, EventSequence first_event,
                                                std::span<const UploadPage> pages);
+  [[nodiscard]] bool was_read_while_incomplete() const;
+  // Returns true if the row has changed.
+  bool start_tracking_reads(const StoredResult& result);
   void set_acknowledged(bool is_acknowledged);
   void save_row();
 

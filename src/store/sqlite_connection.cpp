@@ -11,6 +11,7 @@
 namespace tickwire {
 namespace {
 
+constexpr int kMaxSettingsAttempts = 5;
 constexpr int kLockTimeoutMs = 2000;
 
 // A null pointer would bind NULL, and an empty span may have one.
@@ -62,11 +63,19 @@ Result<std::unique_ptr<SqliteConnection>> SqliteConnection::open(
     return connection->get_last_error();
   }
   sqlite3_busy_timeout(database, kLockTimeoutMs);
-  if (sqlite3_exec(
-          database,
-          "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY; "
-          "PRAGMA foreign_keys = ON",
-          nullptr, nullptr, nullptr) != SQLITE_OK) {
+  const auto apply_settings = [&] {
+    return sqlite3_exec(database,
+                        "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; "
+                        "PRAGMA temp_store = MEMORY; PRAGMA foreign_keys = ON",
+                        nullptr, nullptr, nullptr);
+  };
+  int settings_code = apply_settings();
+  // If two connections change the journal mode at once, one fails without the busy timeout.
+  for (int attempt = 1; settings_code == SQLITE_BUSY && attempt < kMaxSettingsAttempts; ++attempt) {
+    sqlite3_sleep(10 * attempt);
+    settings_code = apply_settings();
+  }
+  if (settings_code != SQLITE_OK) {
     return connection->get_last_error();
   }
   connection->define_functions();

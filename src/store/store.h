@@ -64,8 +64,9 @@ struct StoreListNodes {
 // Matches.
 
 // The bits of StoredMatch::read_state. The last two require the first.
-inline constexpr unsigned kWasReadIncomplete = 1;  // A backend has read it with `may_lack_events`.
-inline constexpr unsigned kHasUnreadResult = 2;    // It has changed since the last such read.
+// With kTracksReads, the result was read while incomplete unless tickwire_unread_results lists it.
+inline constexpr unsigned kTracksReads = 1;
+inline constexpr unsigned kHasUnreadResult = 2;  // It has changed since the last such read.
 inline constexpr unsigned kHasUnreadEvents = 4;
 
 struct StoredMatch {
@@ -104,6 +105,9 @@ struct MatchReport {
   bool is_unused = false;  // With a final record: the match acknowledges itself.
   std::vector<ResultCopy> copies{};
   WallTime creation_time{};  // If known. Dates a match without a final record for `is_pruned`.
+  // Without a creation time, a report creates no row once the store has pruned. It gets `is_pruned`
+  // when the watermark passes this time, at which the reporter already knew the match.
+  WallTime first_report_time{};
 };
 
 struct MatchReceipt {
@@ -205,7 +209,8 @@ struct StoreListStaleMatches {
   std::size_t limit = 100;
 };
 
-// Sets kWasReadIncomplete, and clears `read_parts` if `result_revision` is current.
+// Records a read of an incomplete result, and clears `read_parts` if `result_revision` is current.
+// The first such read usually only deletes a row, so it succeeds in a full database.
 struct StoreRecordRead {
   using Response = std::monostate;
   std::string match_id;

@@ -29,6 +29,9 @@ constexpr std::array kTables{
          match_id TEXT {0} NOT NULL, ordinal BIGINT NOT NULL, live_time BIGINT NOT NULL,
          PRIMARY KEY (match_id, ordinal),
          FOREIGN KEY (match_id, ordinal) REFERENCES tickwire_matches {1}))",
+    R"(CREATE TABLE tickwire_unread_results (
+         match_id TEXT {0} NOT NULL, ordinal BIGINT NOT NULL, PRIMARY KEY (match_id, ordinal),
+         FOREIGN KEY (match_id, ordinal) REFERENCES tickwire_matches {1}))",
     R"(CREATE TABLE tickwire_uploads (
          match_id TEXT {0} NOT NULL, ordinal BIGINT NOT NULL, upload_index BIGINT NOT NULL,
          header BYTEA NOT NULL, next_event BIGINT NOT NULL, is_finished BIGINT NOT NULL,

@@ -213,6 +213,29 @@ TEST_F(OutboxRetentionTest, PrimaryThatReturnsAfterThePruningDoesNotReportAnAbor
   expect_no_match_after_restart(primary, /*kept_file_count=*/1);
 }
 
+TEST_F(OutboxRetentionTest, WitnessThatReturnsAfterThePruningIsReleasedByALaterPruning) {
+  SimulatedNode& witness = get_node(read_record().witnesses.at(0));
+  witness.kill();
+  call<AppliedTick>(EndMatchRequest{"m"}, get_node_index(match.primary));
+  node_index = get_node_index(match.primary);
+  acknowledge_and_prune();
+  witness.restart();
+  int report_count = 0;
+  cluster->get_store().set_observer([&](const StoreRequest& request) {
+    report_count += std::holds_alternative<StoreReportMatches>(request) ? 1 : 0;
+  });
+  cluster->run_for(2min);
+  ASSERT_GT(report_count, 0);
+  ASSERT_TRUE(get_store_data().execute(StorePrune{1min}).is_ok());
+  cluster->run_for(30s);
+  report_count = 0;
+  witness.kill();
+  witness.restart();
+  cluster->run_for(1min);
+  EXPECT_EQ(report_count, 0);
+  EXPECT_FALSE(has_record());
+}
+
 TEST_F(OutboxRetentionTest, LogFromJustBeforeAnOutageDoesNotReviveAPrunedMatch) {
   stop_cluster();
   cluster->run_for(1min);

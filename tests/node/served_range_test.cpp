@@ -1,6 +1,5 @@
 // An acknowledgement covers only the revision of the result that the backend has read.
 #include "node/result_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -93,51 +92,49 @@ class ServedRangeAfterRestoreTest : public ResultTest, public testing::WithParam
     get_store_data().set_full(false);
     ASSERT_EQ(result.phase, MatchPhase::kUnresolved);
     ASSERT_TRUE(result.may_lack_events);
-    stale_revision = result.result_revision;
 
     restart_members(last);
     cluster->run_for(3s);
   }
 
-  // A full store has not recorded the first read, so only its revision identifies it.
-  Status acknowledge_result(std::uint64_t read_revision) {
-    const auto revision = GetParam() ? std::optional(read_revision) : std::nullopt;
-    return get_error(AcknowledgeResultRequest{.match_id = "m", .result_revision = revision},
-                     node_index);
-  }
+  Status acknowledge_result() { return get_error(AcknowledgeResultRequest{"m"}, node_index); }
 
   int node_index = 0;
-  std::uint64_t stale_revision = 0;
 };
 
 TEST_P(ServedRangeAfterRestoreTest, CopyOfMembersThatTheBackupDoesNotNameIsKept) {
-  EXPECT_EQ(acknowledge_result(stale_revision).get_code(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(acknowledge_result().get_code(), StatusCode::kFailedPrecondition);
   EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
 }
 
 TEST_P(ServedRangeAfterRestoreTest, CopyWithTheEndIsKeptIfOnlyItsEventsWereRead) {
   ASSERT_TRUE(read_page(live_events.size(), node_index).is_last_page);
-  EXPECT_EQ(acknowledge_result(stale_revision).get_code(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(acknowledge_result().get_code(), StatusCode::kFailedPrecondition);
 }
 
 TEST_P(ServedRangeAfterRestoreTest, CopyWithTheEndIsAcknowledgedIfItsResultWasRead) {
-  EXPECT_TRUE(acknowledge_result(expect_complete_archive().result_revision).is_ok());
+  expect_complete_archive();
+  EXPECT_TRUE(acknowledge_result().is_ok());
   cluster->run_for(10s);
   EXPECT_EQ(get_error(GetResultRequest{"m"}, node_index).get_code(), StatusCode::kNotFound);
 }
 
 INSTANTIATE_TEST_SUITE_P(FullStates, ServedRangeAfterRestoreTest, testing::Bool());
 
-using UnrecordedReadKnownIssueTest = ServedRangeAfterRestoreTest;
-
-TEST_P(UnrecordedReadKnownIssueTest, AcknowledgementWithoutARevisionCoversNoUnreadEvent) {
-  const Status status = get_error(AcknowledgeResultRequest{"m"}, node_index);
-  expect_known_failure([&] { EXPECT_EQ(status.get_code(), StatusCode::kFailedPrecondition); });
-}
-
-INSTANTIATE_TEST_SUITE_P(FullStore, UnrecordedReadKnownIssueTest, testing::Values(true));
-
 using FullStoreResultTest = ResultTest;
+
+TEST_F(ResultTest, IncompleteResultIsNotServedUntilItsReadIsRecorded) {
+  play_match();
+  restart_cluster_after_power_loss();
+  cluster->run_for(20s);
+  cluster->get_store().set_interceptor([](int /*node_index*/, const StoreRequest& request) {
+    return StoreRequestFault{.drops_request = std::holds_alternative<StoreRecordRead>(request)};
+  });
+  EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kUnavailable);
+  EXPECT_EQ(get_error(ReadEventsRequest{"m"}).get_code(), StatusCode::kUnavailable);
+  cluster->get_store().set_interceptor({});
+  EXPECT_TRUE(expect_complete_archive().may_lack_events);
+}
 
 TEST_F(FullStoreResultTest, ResultThatMayLackEventsIsReadableWhileTheStoreIsFull) {
   play_match();

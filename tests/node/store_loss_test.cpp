@@ -133,6 +133,29 @@ TEST_F(StoreLossTest, CreationWhoseRowIsDeletedBeforeItsAnswerIsNeverDenied) {
       StatusCode::kUnavailable);
 }
 
+TEST_F(StoreLossTest, EndedMatchStaysEndedAfterARestoreWhileItsHoldersLackTheStore) {
+  for (const bool is_recovering : {true, false}) {
+    live_events.clear();
+    play_match({.cluster = {.node_count = 7}});
+    const Bytes backup = create_backup();
+    end_match();
+    cluster->run_for(30s);
+    set_member_conditions({.blocks_store = true});
+    get_store_data().restore_backup(backup);
+    ASSERT_TRUE(get_store_data().execute(StoreSetRecoveryMode{is_recovering}).is_ok());
+    for (int index = 0; index < 3 * cluster->get_node_count(); ++index) {
+      cluster->run_for(1s);
+      const int node_index = index % cluster->get_node_count();
+      EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, node_index).summary.phase,
+                MatchPhase::kEnded);
+      EXPECT_EQ(get_error(GetResultRequest{"m"}, node_index).get_code(), StatusCode::kUnavailable);
+    }
+    set_member_conditions({});
+    cluster->run_for(15s);
+    EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
+  }
+}
+
 TEST_F(StoreLossTest, StandbyThatWasPausedDuringARestoreKeepsALaterAcknowledgement) {
   play_match();
   const Bytes backup = create_backup();

@@ -240,6 +240,20 @@ TEST_P(StoreConformanceTest, SavedLastFrameWithoutAFinalRecordKeepsItsPages) {
   EXPECT_TRUE(report_match({.match_id = "m", .revision = 3, .record = ended}).is_complete);
 }
 
+TEST_P(StoreConformanceTest, EndOfAResumedMatchClearsItsAcknowledgementBeforeTheUpload) {
+  report_match({"m", 1, running, MatchActivity::kUnresolved});
+  call(StoreAcknowledge{.match_id = "m", .is_unresolved = true});
+  EXPECT_FALSE(report_match({"m", 2, ended}).is_acknowledged);
+}
+
+TEST_P(StoreConformanceTest, NoMatchIsUnresolvedInRecoveryMode) {
+  report_match({"m", 1, running, MatchActivity::kUnresolved});
+  for (const bool is_recovering : {true, false}) {
+    call(StoreSetRecoveryMode{is_recovering});
+    EXPECT_EQ(get_match().is_unresolved, !is_recovering);
+  }
+}
+
 TEST_P(StoreConformanceTest, ReadOfAnOutdatedRevisionBlocksAPlainAcknowledgement) {
   upload_copy(aborted, make_copy(2, 1, 3, 3));
   upload_copy(aborted, make_copy(3, 1, 5, 5));

@@ -32,6 +32,12 @@ Outbox::Outbox(ServiceContext& context, VoterRegistry& registry)
       period_origin_(context.get_now() -
                      Duration(context.options.endpoint.id % kLiveReportInterval.count())) {
   registry_.add_listener(std::bind_front(&Outbox::handle_voter_change, this));
+  registry_.set_released_match_finder([this](Incarnation incarnation) -> FindMatchResponse {
+    const auto entry = entries_.find(incarnation);
+    return entry != entries_.end() && entry->second.record.is_final()
+               ? FindMatchResponse(entry->second.record)
+               : std::nullopt;
+  });
   context_.messages.subscribe<OutboxFilesWritten>(
       std::bind_front(&Outbox::handle_written_files, this));
   context_.rpc.serve<ReadArchivedHistoryRequest>(
@@ -243,6 +249,7 @@ void Outbox::send_batch() {
       fetch_record(entry);
     } else {
       entry.is_reported = true;
+      entry.first_report_time = entry.first_report_time.value_or(context_.io.get_wall_time());
       request.reports.push_back(make_report(entry));
       versions.emplace_back(&entry, entry.version);
     }
@@ -581,6 +588,7 @@ std::vector<ReplicaId> Outbox::Entry::list_replicas_without_file(bool is_of_earl
 MatchReport Outbox::make_report(const Entry& entry) const {
   MatchReport report{entry.record.match_id, entry.record.revision, entry.record.config,
                      is_live(entry) ? MatchActivity::kLive : MatchActivity::kUnknown};
+  report.first_report_time = entry.first_report_time.value_or(WallTime());
   if (entry.content) {
     report.creation_time = entry.content->creation_time;
     std::ranges::transform(entry.content->sources, std::back_inserter(report.copies),

@@ -44,6 +44,7 @@ class Outbox {
     TimePoint deletion_time = kNever;          // The earliest.
     TimePoint verification_time = kNever;      // The earliest.
     Duration report_interval{};
+    std::optional<WallTime> first_report_time;
     bool needs_content = false;  // The next report must describe the files.
     bool has_outcome_file = false;
     bool is_reported = false;

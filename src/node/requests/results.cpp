@@ -101,17 +101,20 @@ Result<EventPage> make_event_page(const ReadEventsRequest& request, const MatchL
 }
 
 // An acknowledgement without a result_revision covers only what was read, so the store must know
-// of a read whose result can still change. A full store fails no read.
+// of a read whose result can still change.
 void respond_to_read(ServiceContext& context, const MatchLookup& lookup, unsigned read_parts,
                      ControlResponse response, const Callback<ControlResponse>& respond) {
   const StoredMatch& row = *lookup.match;
-  const bool is_first_incomplete_read =
-      row.read_state == 0 && (lookup.result.may_lack_events || !row.record.is_final());
-  if (response.status.is_ok() && (is_first_incomplete_read || (row.read_state & read_parts) != 0)) {
+  // An unread part already blocks the acknowledgement, so it is safe to leave it set.
+  const bool requires_record = (row.read_state & (kHasUnreadResult | kHasUnreadEvents)) == 0 &&
+                               (lookup.result.may_lack_events || !row.record.is_final());
+  if (response.status.is_ok() && (requires_record || (row.read_state & read_parts) != 0)) {
     context.store.submit(
         StoreRecordRead{row.match_id, row.record.incarnation, row.result_revision, read_parts},
-        [response = std::move(response), respond](const Result<std::monostate>& /*outcome*/) {
-          respond(response);
+        [response = std::move(response), respond,
+         requires_record](const Result<std::monostate>& outcome) {
+          respond(requires_record && !outcome.is_ok() ? ControlResponse{outcome.get_status()}
+                                                      : response);
         });
   } else {
     respond(std::move(response));

@@ -69,6 +69,36 @@ void probe_voter(ServiceContext& context, const PublishedRecord& record, const V
       });
 }
 
+// A node releases its voter once the store has the outcome, which a restore of the store can undo.
+// The node's outbox keeps the final record for the retention time.
+void find_retained_outcome(ServiceContext& context, const std::shared_ptr<QuorumProbe>& probe,
+                           const Callback<const QuorumProbe&>& callback) {
+  std::vector<WorkerEndpoint> targets;
+  for (const ProbedVoter& voter : probe->voters) {
+    if (const NodeRecord* const node = context.nodes->find_node(voter.endpoint.worker.node);
+        node != nullptr && voter.description.state == VoterState::kUnknown) {
+      targets.push_back(resolve_control_plane(context, *node));
+    }
+  }
+  if (targets.empty()) {
+    callback(*probe);
+    return;
+  }
+  const FindMatchRequest request{probe->record.match_id, probe->record.config.incarnation};
+  scatter_gather<Result<FindMatchResponse>>(
+      targets,
+      [&](const WorkerEndpoint& target, const auto& respond) {
+        context.rpc.call(target, request, {kVoterCallTimeout}, respond);
+      },
+      [probe, callback](const auto& /*replies*/) { callback(*probe); },
+      [probe](const Result<FindMatchResponse>& reply) {
+        if (reply.is_ok() && *reply && (*reply)->is_final()) {
+          *probe = {**reply, {}};
+        }
+        return probe->record.is_final();
+      });
+}
+
 }  // namespace
 
 bool QuorumProbe::has_live_quorum() const { return has_quorum(*this, is_live); }
@@ -119,6 +149,8 @@ void probe_quorum(ServiceContext& context, const PublishedRecord& record,
       [&context, probe, has_later_record, callback](const auto& /*replies*/) {
         if (has_later_record()) {
           probe_quorum(context, probe->voters.back().description.record, callback);
+        } else if (probe->is_stalled()) {
+          find_retained_outcome(context, probe, callback);
         } else {
           callback(*probe);
         }

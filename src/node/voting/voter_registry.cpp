@@ -7,8 +7,12 @@ VoterRegistry::VoterRegistry(ServiceContext& context) : context_(context) {
       [this](const VoterUpdate& update) { handle_update(update); });
   context_.messages.subscribe<VotersLoaded>(
       [this](const VotersLoaded& /*message*/) { is_loaded_ = true; });
-  context_.rpc.serve<FindMatchRequest>(
-      [this](const auto& request, const auto& respond) { respond(find_match(request)); });
+  context_.rpc.serve<FindMatchRequest>([this](const auto& request, const auto& respond) {
+    const FindMatchResponse match = find_match(request);
+    respond(!match && request.incarnation && find_released_match_
+                ? find_released_match_(*request.incarnation)
+                : match);
+  });
   context_.rpc.serve<FindVoterRequest>([this](const auto& request, const auto& respond) {
     const Peer* const worker = find_voter_worker(request.voter_id);
     respond(worker == nullptr ? std::nullopt : std::optional(*worker));

@@ -30,6 +30,10 @@ class VoterRegistry {
   [[nodiscard]] const std::map<Incarnation, LocalMatch>& get_matches() const { return matches_; }
   // Calls `listener` whenever a match is added or changes.
   void add_listener(Callback<const LocalMatch&> listener);
+  // `finder` answers other nodes' searches for an incarnation that this registry has released.
+  void set_released_match_finder(std::function<FindMatchResponse(Incarnation)> finder) {
+    find_released_match_ = std::move(finder);
+  }
   // Call when the store holds the match's final record, or has pruned the match. Removes the match
   // from `get_matches`, and deletes its voters and their journal entries.
   void release_match(Incarnation incarnation);
@@ -50,6 +54,7 @@ class VoterRegistry {
   std::set<std::pair<std::string, Incarnation>> match_ids_;  // Of `matches_`.
   std::map<VoterId, Peer> voter_workers_;
   std::vector<Callback<const LocalMatch&>> listeners_;
+  std::function<FindMatchResponse(Incarnation)> find_released_match_;
 };
 
 }  // namespace tickwire
