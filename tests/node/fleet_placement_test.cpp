@@ -244,6 +244,10 @@ TEST_F(FleetPlacementTest, ConcurrentCreationsFindTheOnlyWorkersWithCapacity) {
     }
     ASSERT_TRUE(cluster->run_until([&] { return std::ssize(codes) == kCreationCount; }, 10s));
     refusal_count = std::ranges::count(codes, StatusCode::kResourceExhausted);
+    // The three workers have room for about 115 of the 366 matches at a time.
+    for (int index = request_count - kCreationCount; index < request_count; ++index) {
+      call<AppliedTick>(EndMatchRequest{fmt::format("m-{}", index)}, node_index);
+    }
   }
   EXPECT_EQ(refusal_count, 0);
 }

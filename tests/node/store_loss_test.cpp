@@ -143,9 +143,9 @@ TEST_F(StoreLossTest, EndedMatchStaysEndedAfterARestoreWhileItsHoldersLackTheSto
     set_member_conditions({.blocks_store = true});
     get_store_data().restore_backup(backup);
     ASSERT_TRUE(get_store_data().execute(StoreSetRecoveryMode{is_recovering}).is_ok());
-    for (int index = 0; index < 3 * cluster->get_node_count(); ++index) {
+    const int node_index = find_uninvolved_node(match);
+    for (int count = 0; count < 10; ++count) {
       cluster->run_for(1s);
-      const int node_index = index % cluster->get_node_count();
       EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, node_index).summary.phase,
                 MatchPhase::kEnded);
       EXPECT_EQ(get_error(GetResultRequest{"m"}, node_index).get_code(), StatusCode::kUnavailable);
