@@ -69,6 +69,8 @@ void Replica::finish_seed_load(Status status, TimePoint now) {
 
 bool Replica::is_loading_game() const { return implementation_->is_loading_game(); }
 
+bool Replica::is_registering() const { return implementation_->get_state().is_registering(); }
+
 bool Replica::handle_message(const WorkerEndpoint& sender, ByteSpan message, TimePoint now) {
   replication::ReplicaMessage decoded;
   if (!decode_message(message, decoded)) {

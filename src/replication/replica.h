@@ -214,6 +214,8 @@ class Replica {
   [[nodiscard]] ReplicaRole get_role() const;
   // True while this replica or one of its spares loads the game, or a spare receives its seed.
   [[nodiscard]] bool is_loading_game() const;
+  // True while it waits for the outcome of ReplicaHost::register_match.
+  [[nodiscard]] bool is_registering() const;
   // True on a standby that is about to take over.
   [[nodiscard]] bool is_candidate() const;
   // True on a primary, or a standby that has lost its primary, if the match has not run its last

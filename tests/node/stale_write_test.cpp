@@ -36,6 +36,44 @@ TEST_F(StaleWriteTest, CreationSucceedsAfterALateDuplicateOfAnAttempt) {
   expect_creation_despite({.request_delay = 6s});
 }
 
+// The parameter is the time in which the game loads.
+class FailedCreationTest : public ClusterTest, public testing::WithParamInterface<Duration> {
+ protected:
+  Status create_match_in_full_store(std::uint64_t seed) {
+    events.clear();
+    start_cluster({.seed = seed, .cluster = {.node_count = 5}});
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      cluster->get_node(index).set_conditions({.extra_load_cost = GetParam()});
+    }
+    cluster->run_for(2s);
+    cluster->get_store().get_data().set_full(true);
+    return get_error(CreateMatchRequest{make_test_spec("m")});
+  }
+};
+
+TEST_P(FailedCreationTest, RestartOfOneNodeLeavesTheIdUsable) {
+  for (int index = 0; index < 15; ++index) {
+    ASSERT_EQ(create_match_in_full_store(1 + index / 5).get_code(), StatusCode::kUnavailable);
+    cluster->run_for(10s + 25s * (index / 5));
+    cluster->get_node(index % 5).kill();
+    cluster->get_node(index % 5).restart();
+    cluster->run_for(5s);
+    cluster->get_store().get_data().set_full(false);
+    cluster->run_for(12s);
+    EXPECT_EQ(create_match("m").phase, MatchPhase::kRunning) << index;
+  }
+}
+
+TEST_P(FailedCreationTest, ErrorNamesTheStoreInTime) {
+  EXPECT_THAT(create_match_in_full_store(1), is_error(StatusCode::kUnavailable, "store"));
+  const TimePoint start_time = cluster->get_time();
+  EXPECT_THAT(get_error(CreateMatchRequest{make_test_spec("other")}),
+              is_error(StatusCode::kUnavailable, "store"));
+  EXPECT_LE(cluster->get_time() - start_time, 5s + 2 * GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(LoadTimes, FailedCreationTest, testing::Values(0ms, 300ms, 1000ms));
+
 TEST_F(StaleWriteTest, DelayedRequestsKeepAnAcknowledgement) {
   start_cluster();
   std::vector<StoreRequest> requests;

@@ -9,6 +9,7 @@
 namespace tickwire {
 
 inline constexpr Duration kLoadProgressInterval = 500ms;
+inline constexpr Duration kRegistrationReportDelay = 2500ms;  // Less than the caller's timeout.
 // The score of a worker that is already creating the match. All others are at least 0.
 inline constexpr double kCreatorScore = -1;
 // A cordoned worker, or one whose game fails to load, gets a replica only if all others are full.
@@ -51,6 +52,7 @@ struct HostReplicaResponse {
     kDeclined,      // The worker is not eligible now.
     kLoading,       // The creation waits for a game to load. Repeat the request for its outcome.
     kLoadFailed,    // The game failed to load on this node, with `status`.
+    kRegistering,   // The store has not confirmed the id for seconds. The creation continues.
   };
 
   Outcome outcome = Outcome::kDeclined;

@@ -211,6 +211,13 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
                      {0, worker}});
         }
         return;
+      case kRegistering:
+        callback_(
+            {Outcome::kRegistering,
+             make_error(StatusCode::kUnavailable,
+                        R"(the store has not confirmed the match id to node "{}")", worker.node),
+             {0, worker}});
+        return;
       case kLoadFailed:
         load_error_ = get_error(*response);
         constraints_.excluded_nodes.push_back(worker.node);

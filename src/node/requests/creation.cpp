@@ -151,9 +151,12 @@ class Creation : public std::enable_shared_from_this<Creation> {
 
   bool handle_load_progress() {
     const Status error(StatusCode::kUnavailable, "the game is still loading");
-    operation_->set_timeout_cause(error.get_message());
-    operation_->set_deadline(std::min(context_.get_now() + kRequestTimeout,
-                                      operation_->get_start_time() + kMaxCreationTime));
+    // Otherwise each further creator would extend the request for as long as the store fails.
+    if (!has_waited_for_store_) {
+      operation_->set_timeout_cause(error.get_message());
+      operation_->set_deadline(std::min(context_.get_now() + kRequestTimeout,
+                                        operation_->get_start_time() + kMaxCreationTime));
+    }
     if (is_draining_()) {
       operation_->send_response({error});
     }
@@ -173,6 +176,13 @@ class Creation : public std::enable_shared_from_this<Creation> {
           silent_creators_.push_back(worker);
           excluded_machines_.push_back(worker.machine);
         }
+        schedule_retry(placement.status.get_message());
+        break;
+      case PlacementResult::Outcome::kRegistering:
+        // Another machine may reach the store.
+        operation_->record_possible_effect();
+        has_waited_for_store_ = true;
+        excluded_machines_.push_back(worker.machine);
         schedule_retry(placement.status.get_message());
         break;
       case PlacementResult::Outcome::kUnknownBuild:
@@ -209,6 +219,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
   std::vector<WorkerEndpoint>
       silent_creators_;  // They gave no outcome, and have not answered since.
   std::vector<std::string> excluded_machines_;
+  bool has_waited_for_store_ = false;
 };
 
 }  // namespace

@@ -35,7 +35,7 @@ bool is_draining(HostingPolicy policy) { return policy >= HostingPolicy::kStalle
 void request_retry(const Callback<HostReplicaResponse>& respond,
                    const HostReplicaResponse& outcome) {
   using Outcome = HostReplicaResponse::Outcome;
-  if (outcome.outcome == Outcome::kLoading) {
+  if (outcome.outcome == Outcome::kLoading || outcome.outcome == Outcome::kRegistering) {
     respond(outcome);
   } else {
     respond({.outcome = Outcome::kFailed,
@@ -45,11 +45,17 @@ void request_retry(const Callback<HostReplicaResponse>& respond,
 
 }  // namespace
 
-MatchTable::MatchTable(WorkerContext& context, DirectoryClient& directory, VoterTable& voters, OutboxWriter& outbox)
+MatchTable::MatchTable(WorkerContext& context, DirectoryClient& directory, VoterTable& voters,
+                       OutboxWriter& outbox)
     : context_(context),
       directory_(directory),
       gateway_(context.game, context.options.keyring, context.io),
-      replica_services_{context, gateway_, voters, outbox, replica_placer_, witness_placer_,
+      replica_services_{context,
+                        gateway_,
+                        voters,
+                        outbox,
+                        replica_placer_,
+                        witness_placer_,
                         [this] { return capacity_.get_takeover_rank(); }},
       capacity_(context, matches_, directory, gateway_) {
   gateway_.set_join_filter([this](bool is_spectator) {
@@ -76,7 +82,8 @@ void MatchTable::set_hosting_policy(HostingPolicy policy) {
 }
 
 bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
-  const HostedMatch* const existing = find_match(replica.spec.match_id, replica.is_new_match ? 0 : replica.spec.identity.incarnation);
+  const HostedMatch* const existing = find_match(
+      replica.spec.match_id, replica.is_new_match ? 0 : replica.spec.identity.incarnation);
   // The takeover from a yielding primary may have no other worker for its spare.
   const bool is_yielding = existing != nullptr && existing->get_replica().is_yielding();
   const bool is_allowed =
@@ -84,7 +91,8 @@ bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
       (!replica.is_new_match && (policy_ != HostingPolicy::kNone || is_yielding));
   // The creation of a match that is already running has lost a race, and may not know it yet.
   const bool is_free = existing == nullptr || (!replica.is_new_match && is_yielding);
-  return is_allowed && !context_.options.is_witness_only && replica.spec.build == context_.game.build && is_free;
+  return is_allowed && !context_.options.is_witness_only &&
+         replica.spec.build == context_.game.build && is_free;
 }
 
 // A standby costs little until it is promoted. Ranked by load alone, standbys would gather on the
@@ -178,16 +186,15 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
   if (matches_.empty()) {
     capacity_.get_prober().restart_schedule();
   }
-  HostedMatch& match = *matches_.emplace_back(
-      std::make_unique<HostedMatch>(replica_services_, replica));
+  HostedMatch& match =
+      *matches_.emplace_back(std::make_unique<HostedMatch>(replica_services_, replica));
   match.set_snapshot_rate_limit(capacity_.get_plan().snapshot_rate_limit);
   match.set_leaving(is_draining(policy_));
   has_all_clients_ = false;
   next_load_update_time_ =
       std::min(next_load_update_time_, context_.get_now() + CostModel::kUpdateInterval);
   if (replica.is_primary) {
-    match.create_match(
-                       [this, &match] { return choose_match_start_time(match); });
+    match.create_match([this, &match] { return choose_match_start_time(match); });
     capacity_.update_demand();
     // The record does not exist before the load, so a repeated request has to wait for it too.
     context_.scheduler.run_at(capacity_.schedule_creation(replica.spec),
@@ -217,16 +224,20 @@ void MatchTable::await_creation(HostedMatch& match, const Callback<HostReplicaRe
       std::exchange(*pending, nullptr)(response);
     }
   });
-  schedule_load_progress(match.get_id(), pending);
+  schedule_load_progress(match.get_id(), pending, context_.get_now() + kRegistrationReportDelay);
 }
 
 void MatchTable::schedule_load_progress(
-    ReplicaId id, const std::shared_ptr<Callback<HostReplicaResponse>>& pending) {
-  context_.scheduler.run_after(kLoadProgressInterval, [this, id, pending] {
+    ReplicaId id, const std::shared_ptr<Callback<HostReplicaResponse>>& pending,
+    TimePoint store_deadline) {
+  context_.scheduler.run_after(kLoadProgressInterval, [this, id, pending, store_deadline] {
     if (*pending && find_replica(id)->get_replica().is_loading_game()) {
       std::exchange(*pending, nullptr)({.outcome = HostReplicaResponse::Outcome::kLoading});
+    } else if (*pending && context_.get_now() >= store_deadline &&
+               find_replica(id)->get_replica().is_registering()) {
+      std::exchange(*pending, nullptr)({.outcome = HostReplicaResponse::Outcome::kRegistering});
     } else if (*pending) {
-      schedule_load_progress(id, pending);
+      schedule_load_progress(id, pending, store_deadline);
     }
   });
 }

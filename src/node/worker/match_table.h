@@ -15,7 +15,8 @@ enum class HostingPolicy : std::uint8_t {
 class MatchTable {
  public:
   // Serves the placement calls of other workers.
-  MatchTable(WorkerContext& context, DirectoryClient& directory, VoterTable& voters, OutboxWriter& outbox);
+  MatchTable(WorkerContext& context, DirectoryClient& directory, VoterTable& voters,
+             OutboxWriter& outbox);
 
   void set_hosting_policy(HostingPolicy policy);
 
@@ -37,7 +38,8 @@ class MatchTable {
   }
   // Returns the active replica of the match that is its primary or a listed standby, or null.
   // An `incarnation` of 0 matches any.
-  [[nodiscard]] HostedMatch* find_match(std::string_view match_id, Incarnation incarnation = 0) const;
+  [[nodiscard]] HostedMatch* find_match(std::string_view match_id,
+                                        Incarnation incarnation = 0) const;
   ClientGateway& get_gateway() { return gateway_; }
   CostModel& get_cost_model() { return capacity_.get_cost_model(); }
   [[nodiscard]] WorkerStats get_stats() const;
@@ -53,9 +55,11 @@ class MatchTable {
   // Returns the replica that creates or has created the match of the primary `replica`, or null.
   [[nodiscard]] HostedMatch* find_creator(const ReplicaDescription& replica) const;
   void await_creation(HostedMatch& match, const Callback<HostReplicaResponse>& respond);
-  // Answers `pending` with kLoading if the creation of replica `id` waits for a game.
+  // Answers `pending` with kLoading if the creation of replica `id` waits for a game, and with
+  // kRegistering if it waits for the store at `store_deadline`.
   void schedule_load_progress(ReplicaId id,
-                              const std::shared_ptr<Callback<HostReplicaResponse>>& pending);
+                              const std::shared_ptr<Callback<HostReplicaResponse>>& pending,
+                              TimePoint store_deadline);
   Status admit_replica(const ReplicaDescription& replica);
   [[nodiscard]] TimePoint choose_match_start_time(const HostedMatch& new_match) const;
   void update_load();
