@@ -45,30 +45,36 @@ TEST_F(SweepFindingTest, MatchEndsAfterEveryVoterOfItsFirstRecordIsReplaced) {
   expect_no_failure(3);
 }
 
-// The primary decides alone to replace its standby, and is killed within 2 ms of its proposal.
+// The primary decides alone to replace its standby, and can write that record only when it is cut off.
 TEST_F(SweepFindingTest, MatchEndsIfOnlyTheDiskOfAKilledPrimaryLinksTwoRecords) {
-  scenario.faults = {
-      {.at_s = 0.4, .action = kKill, .targets = {kStandby}, .duration_s = 0.2},
-      {.at_s = 0.4, .action = kKill, .duration_s = 0.1, .on = FaultTrigger::kReconfiguration}};
-  expect_no_failure(10);
+  scenario.cluster.link_rtt_ms = 2;
+  scenario.faults = {{.at_s = 0.4, .action = kKill, .targets = {kStandby}, .duration_s = 0.2},
+                     {.at_s = 0.4, .action = kDiskFull, .duration_s = 0.6},
+                     {.at_s = 0.9, .action = kPartitionPeers, .duration_s = 1.7},
+                     {.at_s = 2.5, .action = kKill, .duration_s = 0.1}};
+  expect_no_failure(3);
 }
 
 // The second primary has two voters, and dies while it adds a witness. Its standby may have
 // accepted that value, and must decide it once the primary's node has restarted.
 TEST_F(SweepFindingTest, ProposedWitnessOutlivesALongOutageOfItsProposer) {
   scenario.cluster = {.node_count = 4, .link_rtt_ms = 7};
-  scenario.duration_s = 16;
-  scenario.faults = {
-      {.at_s = 0.4, .action = kKill},
-      {.at_s = 0.4, .action = kKill, .duration_s = 12, .on = FaultTrigger::kReconfiguration}};
-  expect_no_failure(10);
+  scenario.duration_s = 15;
+  for (const double kill_time_s : {0.532, 0.535, 0.538, 0.541}) {
+    scenario.faults = {{.at_s = 0.4, .action = kKill},
+                       {.at_s = kill_time_s, .action = kKill, .duration_s = 12}};
+    expect_no_failure(1);
+  }
 }
 
-// The disk of the second primary may go back to the first record, whose other voter has stopped.
+// The disk of the second primary may go back to a record whose other voters have stopped.
 TEST_F(SweepFindingTest, StaleDiskDoesNotAbortAMatchThatHasContinued) {
-  scenario.faults = {{.at_s = 1, .action = kKill, .duration_s = 0.1},
-                     {.at_s = 1.5, .action = kKillStale, .duration_s = 0.1}};
-  expect_no_failure(10);
+  scenario.cluster = {.node_count = 3};
+  scenario.duration_s = 3;
+  scenario.faults = {{.at_s = 0.1, .action = kPause, .targets = {kStandby}, .duration_s = 0.3},
+                     {.at_s = 0.3, .action = kKill, .duration_s = 0.3},
+                     {.at_s = 1.2, .action = kKillStale, .duration_s = 0.1}};
+  expect_no_failure(12);
 }
 
 TEST_F(SweepFindingTest, NodeWithAnEmptyDiskTakesAStandbyDuringAStoreOutage) {

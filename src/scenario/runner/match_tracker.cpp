@@ -294,7 +294,9 @@ void MatchTracker::update_voters(const MatchSummary& summary) {
                known != previous.end()) {
       observed.voters.push_back(*known);
     } else if (const std::optional<int> node_index = find_node(voter)) {
-      observed.voters.push_back({voter.id, *node_index, observed.time});
+      // A value can be decided long after its new witness was killed.
+      const bool is_killed = state_.host.has_worker_stopped(*node_index, voter.worker.id);
+      observed.voters.push_back({voter.id, *node_index, is_killed ? TimePoint() : observed.time});
     }
   };
   add_voter(summary.primary);

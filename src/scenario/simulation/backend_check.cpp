@@ -2,19 +2,11 @@
 
 #include <fmt/core.h>
 
-#include <set>
-
 #include "journal/match_export.h"
 #include "match/match_id.h"
-#include "scenario/check/known_issue.h"
 
 namespace tickwire {
 namespace {
-
-struct WrongAnswer {
-  std::string description;
-  std::string_view known_issue{};
-};
 
 class ReadCheck {
  public:
@@ -23,10 +15,11 @@ class ReadCheck {
             const ArchiveSummary* saved_end, const DataLosses& losses)
       : backend_(backend), players_(players), saved_end_(saved_end), losses_(losses) {}
 
-  [[nodiscard]] std::optional<WrongAnswer> check_read(const ResultRead& read) const {
+  // Describes what is wrong with `read`, if anything is.
+  [[nodiscard]] std::optional<std::string> check_read(const ResultRead& read) const {
     if (read.status.get_code() == StatusCode::kNotFound &&
         read.interval.end <= backend_.acknowledgement.start && !may_have_lost_id(read)) {
-      return WrongAnswer{"is not_found before its acknowledgement"};
+      return "is not_found before its acknowledgement";
     }
     if (!read.result) {
       return std::nullopt;
@@ -35,9 +28,9 @@ class ReadCheck {
         read.result->result_revision <= backend_.acknowledged_revision &&
         read.result->phase == backend_.acknowledged_phase &&
         !has_store_lost_data({backend_.acknowledgement.start, read.interval.end})) {
-      return WrongAnswer{"is offered again after its acknowledgement"};
+      return "is offered again after its acknowledgement";
     }
-    const std::optional<WrongAnswer> wrong_event = check_events(read);
+    const std::optional<std::string> wrong_event = check_events(read);
     return wrong_event ? wrong_event : check_end(read);
   }
 
@@ -57,38 +50,33 @@ class ReadCheck {
     return !result.may_lack_events || (has_all_copies(result) && !losses_.has_lost_two_disks);
   }
 
-  [[nodiscard]] std::optional<WrongAnswer> check_events(const ResultRead& read) const {
+  [[nodiscard]] std::optional<std::string> check_events(const ResultRead& read) const {
     const bool is_complete = read.status.is_ok() && claims_all_events(*read.result);
     for (const ClientHistory& client : players_.clients) {
       for (const EventRecord& event : client.events) {
         const bool is_equal = event.sequence <= read.event_hashes.size() &&
                               read.event_hashes[event.sequence - 1] == event.content_hash;
         if (!is_equal && (is_complete || event.sequence <= read.saved_event_count)) {
-          return WrongAnswer{
-              fmt::format("has {} events without event {}, which {} received",
-                          read.event_hashes.size(), event.sequence, client.player_id),
-              losses_.has_stale_disk && read.result->may_lack_events &&
-                      event.sequence > read.saved_event_count
-                  ? "MissingNodesNamesDisksThatWereRestoredFromBackups"
-                  : ""};
+          return fmt::format("has {} events without event {}, which {} received",
+                          read.event_hashes.size(), event.sequence, client.player_id);
         }
       }
     }
     return std::nullopt;
   }
 
-  [[nodiscard]] std::optional<WrongAnswer> check_end(const ResultRead& read) const {
+  [[nodiscard]] std::optional<std::string> check_end(const ResultRead& read) const {
     const MatchResult& result = *read.result;
     if (result.phase == MatchPhase::kEnded && saved_end_ != nullptr &&
         (result.last_tick != saved_end_->position.tick || result.result != saved_end_->result)) {
-      return WrongAnswer{fmt::format("ends at tick {}, and differs from the saved end at tick {}",
-                                     result.last_tick, saved_end_->position.tick)};
+      return fmt::format("ends at tick {}, and differs from the saved end at tick {}",
+                                     result.last_tick, saved_end_->position.tick);
     }
     const auto witness = std::ranges::find(players_.clients, ClientHistory::kAllTicks,
                                            &ClientHistory::expects_events_through_tick);
     if (result.phase == MatchPhase::kAborted && witness != players_.clients.end()) {
-      return WrongAnswer{fmt::format("is aborted ({}), but {} was told match_ended",
-                                     result.end_reason, witness->player_id)};
+      return fmt::format("is aborted ({}), but {} was told match_ended",
+                                     result.end_reason, witness->player_id);
     }
     return std::nullopt;
   }
@@ -131,15 +119,12 @@ std::vector<std::string> check_backend_reads(const BackendHistories& backend,
     }
     const ReadCheck read_check(history->second, match.history,
                                ends.contains(match_id) ? &ends.at(match_id) : nullptr, losses);
-    std::set<std::string_view> reported_issues;
     for (const ResultRead& read : history->second.reads) {
-      if (const std::optional<WrongAnswer> answer = read_check.check_read(read);
-          answer && reported_issues.insert(answer->known_issue).second) {
-        failures.push_back(mark_known_issue(
-            answer->known_issue,
-            fmt::format("{:.3f} s after the warm-up, the result of {} {}",
+      if (const std::optional<std::string> answer = read_check.check_read(read)) {
+        failures.push_back(fmt::format("{:.3f} s after the warm-up, the result of {} {}",
                         to_seconds(read.interval.end - match.measured_interval.start), match_id,
-                        answer->description)));
+                        *answer));
+        break;
       }
     }
   }

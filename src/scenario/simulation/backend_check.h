@@ -10,7 +10,6 @@ namespace tickwire {
 struct DataLosses {
   bool has_lost_two_disks = false;  // A result may then lack events, as long as it says so.
   std::vector<TimePoint> store_loss_times{};  // Of its restores, and of the deletions of rows.
-  bool has_stale_disk = false;
   bool has_lost_disk = false;
   bool has_reused_id = false;  // A request reaches only one of the matches with that id.
 };

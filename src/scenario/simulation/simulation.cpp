@@ -188,6 +188,10 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     return SimulatedNode::make_name(node_index);
   }
 
+  [[nodiscard]] bool has_worker_stopped(int node_index, WorkerId id) override {
+    return !cluster_.get_node(node_index).has_worker(id);
+  }
+
   void submit_control_request(std::uint64_t request_id, int node_index,
                               ControlRequest request) override {
     cluster_.submit_request(node_index, std::move(request),
@@ -221,7 +225,6 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
       node.wipe_disk();
     } else if (action == FaultAction::kKillStale) {
       node.restore_stale_disk();
-      losses_.has_stale_disk = true;
     } else {
       node.kill();
     }
