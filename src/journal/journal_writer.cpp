@@ -89,7 +89,8 @@ Status JournalWriter::commit() {
   } else {
     health_ = has_damaged_log() ? data_loss_ : space;
   }
-  needs_trim_ = status.is_ok() && (has_damaged_log() || is_free_space_low() || is_quota_reserve_used());
+  needs_trim_ =
+      status.is_ok() && (has_damaged_log() || is_free_space_low() || is_quota_reserve_used());
   return status;
 }
 
@@ -287,7 +288,8 @@ bool JournalWriter::is_free_space_low() const {
 
 // A trim writes before it frees, so it starts while other segments can still be deleted for it.
 bool JournalWriter::is_quota_reserve_used() const {
-  const auto first = std::ranges::lower_bound(segments_, find_oldest_running_index(), {}, &SegmentFile::index);
+  const auto first =
+      std::ranges::lower_bound(segments_, find_oldest_running_index(), {}, &SegmentFile::index);
   std::uint64_t needed_bytes = 0;
   for (const SegmentFile& segment : std::ranges::subrange(first, segments_.end())) {
     needed_bytes += segment.size;

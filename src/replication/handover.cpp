@@ -72,7 +72,8 @@ std::optional<HandoverReason> Handover::update_reason(TimePoint now) {
   }
   const TimePoint replicated_time =
       state_.start_time + get_tick_offset(state_.replicated_tick, state_.options.tick_rate);
-  has_caught_up_ |= now - replicated_time < kMaxUsualReleaseDelay || now - first_tick_time_ > kMaxLag;
+  has_caught_up_ |=
+      now - replicated_time < kMaxUsualReleaseDelay || now - first_tick_time_ > kMaxLag;
   if (!has_caught_up_ || first_tick_time_ == now) {
     catch_up_time_ = now;
   }

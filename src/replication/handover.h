@@ -43,7 +43,7 @@ class Handover {
   Tick inherited_tick_;  // The last one that this primary did not run itself.
   Stagger leave_stagger_{0ms, 300ms};
   TimePoint first_tick_time_;  // Of this primary.
-  TimePoint catch_up_time_;  // When it had released the missed ticks, or had tried for kMaxLag.
+  TimePoint catch_up_time_;    // When it had released the missed ticks, or had tried for kMaxLag.
   bool has_caught_up_ = false;
   // An urgent handover waits for an earlier proposal, whose messages the frames may displace.
   bool awaits_decision_ = false;

@@ -87,7 +87,7 @@ class ReplicaState {
   Tick simulated_tick = 0;
   Tick durable_tick = 0;
   Tick replicated_tick = 0;
-  TimePoint release_time;  // When replicated_tick last advanced.
+  TimePoint release_time;                         // When replicated_tick last advanced.
   TimePoint stream_loss_time = TimePoint::min();  // When a follower last skipped an answer.
   Tick saved_tick = 0;
   Tick trim_tick = 0;

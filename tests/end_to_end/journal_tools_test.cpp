@@ -162,7 +162,9 @@ class DamagedArchiveToolsTest : public JournalToolsTest,
 };
 
 TEST_P(DamagedArchiveToolsTest, FileIsReportedAndItsIntactPagesAreExported) {
-  for (const std::string& name : std::vector<std::string>{OutboxFile{"m"}.get_name(), "archive-m.twa", "archive-m.twa.corrupt", "archive-m.twa.1.orphaned", "archive-m.twa.1.displaced"}) {
+  for (const std::string& name : std::vector<std::string>{
+           OutboxFile{"m"}.get_name(), "archive-m.twa", "archive-m.twa.corrupt",
+           "archive-m.twa.1.orphaned", "archive-m.twa.1.displaced"}) {
     const std::string directory = write_damaged_file(name);
     const CommandResult exported = run_tool({"match", "export", "m", directory});
     for (const CommandResult& result : {run_tool({"journal", "list", directory}), exported}) {

@@ -59,7 +59,9 @@ TEST_P(MachineExclusionTest, HungDiskDelaysTheEventsOfEachOfItsMatchesOnlyOnce) 
     for (int index = 0; index < kMatchCount; ++index) {
       cluster->submit_request(
           0, SendCommandRequest{std::to_string(index), make_event_storm_command(1)},
-          [=](const ControlResponse& response) { *answer_count += response.status.is_ok() ? 1 : 0; });
+          [=](const ControlResponse& response) {
+            *answer_count += response.status.is_ok() ? 1 : 0;
+          });
     }
     cluster->run_for(timeout);
     return *answer_count;

@@ -61,12 +61,15 @@ TEST_F(RestrictedHostTest, DoctorChecksTheKeysAsAUidWithoutAnAccount) {
 TEST_F(RestrictedHostTest, JournalOpensBelowADirectoryThatCannotBeListed) {
   fs::create_directory(get_path("data"));
   fs::permissions(get_path("data"), fs::perms::all);
-  fs::permissions(get_path(), fs::perms::owner_exec | fs::perms::group_exec | fs::perms::others_exec);
+  fs::permissions(get_path(),
+                  fs::perms::owner_exec | fs::perms::group_exec | fs::perms::others_exec);
   // Root ignores permissions, so the thread acts as another user.
   std::async(std::launch::async, [&] {
     setfsuid(kUidWithoutAccount);
     EXPECT_NE(sync_directory(get_path()).get_message(), "");
-    EXPECT_EQ(JournalGuard::open(get_path("data"), get_path("data/journal")).get_status().get_message(), "");
+    EXPECT_EQ(
+        JournalGuard::open(get_path("data"), get_path("data/journal")).get_status().get_message(),
+        "");
   }).get();
   fs::permissions(get_path(), fs::perms::owner_all);
 }

@@ -45,7 +45,8 @@ TEST_F(SweepFindingTest, MatchEndsAfterEveryVoterOfItsFirstRecordIsReplaced) {
   expect_no_failure(3);
 }
 
-// The primary decides alone to replace its standby, and can write that record only when it is cut off.
+// The primary decides alone to replace its standby, and can write that record only when it is cut
+// off.
 TEST_F(SweepFindingTest, MatchEndsIfOnlyTheDiskOfAKilledPrimaryLinksTwoRecords) {
   scenario.cluster.link_rtt_ms = 2;
   scenario.faults = {{.at_s = 0.4, .action = kKill, .targets = {kStandby}, .duration_s = 0.2},

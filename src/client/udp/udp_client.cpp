@@ -33,7 +33,8 @@ class UdpClient::Implementation {
       client.disconnect();
     }
     send(read_clock());
-    for (TimePoint now = read_clock(); (now = std::max(now, client.get_next_deadline())) != kNever;) {
+    for (TimePoint now = read_clock();
+         (now = std::max(now, client.get_next_deadline())) != kNever;) {
       if (client.get_disconnect_reason() == DisconnectReason::kClosedByClient) {
         std::this_thread::sleep_for(kFinalRoundInterval);
       }

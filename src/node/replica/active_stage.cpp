@@ -111,8 +111,8 @@ void ActiveStage::abort_match(MatchAbort abort) {
 }
 
 void ActiveStage::poll_abort_frame() {
-  if (abort_deadline_ != kNever && (replica_.get_saved_tick() >= runner_.get_tick() ||
-                                    context_.get_now() >= abort_deadline_)) {
+  if (abort_deadline_ != kNever &&
+      (replica_.get_saved_tick() >= runner_.get_tick() || context_.get_now() >= abort_deadline_)) {
     abort_deadline_ = kNever;
     propose_abort(*runner_.get_match().get_abort());
   }

@@ -36,16 +36,19 @@ std::optional<ControlResponse> find_command_response(const Match& match,
 
 void BackendQueue::add_request(Request request, Callback<ServeResponse> respond) {
   if (waiting_.size() >= kMaxWaitingRequestCount || unsaved_.size() >= kMaxUnsavedRequestCount) {
-    respond({Outcome::kAnswered,
-             {make_error(StatusCode::kResourceExhausted,
-                         "{} backend requests are waiting for this match, which applies {} per tick",
-                         waiting_.size() + unsaved_.size(), kMaxRequestsPerTick)}});
+    respond(
+        {Outcome::kAnswered,
+         {make_error(StatusCode::kResourceExhausted,
+                     "{} backend requests are waiting for this match, which applies {} per tick",
+                     waiting_.size() + unsaved_.size(), kMaxRequestsPerTick)}});
     return;
   }
   waiting_.push_back({std::move(request), std::move(respond)});
 }
 
-void BackendQueue::request_end() { count_before_end_ = count_before_end_.value_or(waiting_.size()); }
+void BackendQueue::request_end() {
+  count_before_end_ = count_before_end_.value_or(waiting_.size());
+}
 
 void BackendQueue::fill_frame(Frame& frame) {
   const std::size_t max_count =

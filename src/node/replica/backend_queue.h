@@ -11,7 +11,8 @@
 
 namespace tickwire {
 
-// Returns the answer to a repeat of a command that `match` has applied by `saved_tick`, if it is one.
+// Returns the answer to a repeat of a command that `match` has applied by `saved_tick`, if it is
+// one.
 [[nodiscard]] std::optional<ControlResponse> find_command_response(
     const Match& match, const SendCommandRequest& request, Tick saved_tick);
 

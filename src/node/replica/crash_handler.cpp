@@ -4,14 +4,16 @@ namespace tickwire {
 
 void CrashHandler::send_crash_notice() {
   const Match& match = runner_.get_match();
-  context_.replica.send_crash_notice(history_.make_notice(
-      make_crash_notice(match, has_restore_crashed_), match, context_.replica.get_replicated_tick()));
+  context_.replica.send_crash_notice(
+      history_.make_notice(make_crash_notice(match, has_restore_crashed_), match,
+                           context_.replica.get_replicated_tick()));
 }
 
 // The notice must leave the process before the game continues.
 void CrashHandler::send_execution_notice() {
-  if (const auto notice = input_tracer_.make_notice(runner_.get_match(), runner_.get_tick() + 1,
-                                                    history_, context_.replica.get_replicated_tick())) {
+  if (const auto notice =
+          input_tracer_.make_notice(runner_.get_match(), runner_.get_tick() + 1, history_,
+                                    context_.replica.get_replicated_tick())) {
     context_.replica.send_execution_notice(*notice);
     context_.worker.link.flush(context_.worker.io.get_peer_sink());
     context_.worker.io.flush_peer_output();

@@ -78,7 +78,8 @@ bool FrameFollower::needs_unused_game() const {
   const ReplicaRole role = replica_.get_role();
   return !has_load_failed_ && match.can_replace_game() && !match.is_game_unused() &&
          (match.is_game_outdated() || !is_input_frame_next()) &&
-         (role == ReplicaRole::kStandby || (role == ReplicaRole::kFinished && is_input_frame_next()) ||
+         (role == ReplicaRole::kStandby ||
+          (role == ReplicaRole::kFinished && is_input_frame_next()) ||
           (role == ReplicaRole::kPrimary && match.is_game_outdated()));
 }
 

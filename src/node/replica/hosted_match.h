@@ -87,12 +87,15 @@ class HostedMatch final : private ReplicaHost {
   // Null before the seed and after the end.
   ReplicaEvents* find_events();
   // Null before the seed, and once this replica is discarded.
-  [[nodiscard]] const Match* find_match() const { return runner_ ? &runner_->get_match() : nullptr; }
+  [[nodiscard]] const Match* find_match() const {
+    return runner_ ? &runner_->get_match() : nullptr;
+  }
   [[nodiscard]] ReplicaId get_id() const { return id_; }
   [[nodiscard]] const MatchSpec& get_spec() const { return spec_; }
   // An `incarnation` of 0 matches any.
   [[nodiscard]] bool is_replica_of(std::string_view match_id, Incarnation incarnation) const {
-    return spec_.match_id == match_id && (incarnation == 0 || spec_.identity.incarnation == incarnation);
+    return spec_.match_id == match_id &&
+           (incarnation == 0 || spec_.identity.incarnation == incarnation);
   }
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
   // The seeder's, until this replica knows a configuration.

@@ -14,7 +14,8 @@ struct LoadedMatch {
 // `capacities`, `event_terms` and `abort` are those of the Match.
 [[nodiscard]] Bytes encode_seed(const CheckpointContent& content,
                                 const std::map<TypeId, std::size_t>& capacities,
-                                const EventTerms& event_terms, const std::optional<MatchAbort>& abort);
+                                const EventTerms& event_terms,
+                                const std::optional<MatchAbort>& abort);
 
 // Returns a match without a game instance, or kDataLoss unless `seed` is of `spec` at `tick`.
 Result<LoadedMatch> decode_seed(const GameDefinition& game, const MatchSpec& spec, ByteSpan seed,

@@ -181,7 +181,8 @@ void ClientGateway::handle_datagram(const Address& source, std::span<std::byte> 
   }
   state_->count_fault(fault);
   const bool is_of_session = type == PacketType::kClientData && fault == DatagramFault::kNone;
-  state_->flood_score = std::clamp(state_->flood_score + (is_of_session ? -1 : 1), 0, kMaxFloodScore);
+  state_->flood_score =
+      std::clamp(state_->flood_score + (is_of_session ? -1 : 1), 0, kMaxFloodScore);
 }
 
 // No datagram deletes a session: only ticks do.

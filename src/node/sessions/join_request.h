@@ -10,7 +10,9 @@ using TokenMatchKey = std::pair<std::string, Incarnation>;
 
 // A connect request from a validated address, by the holder of an authentic token.
 struct JoinRequest {
-  [[nodiscard]] TokenMatchKey get_match_key() const { return {claims.match_id, claims.incarnation}; }
+  [[nodiscard]] TokenMatchKey get_match_key() const {
+    return {claims.match_id, claims.incarnation};
+  }
   void send_reply(ConnectReply reply, WorkerIo& io) {
     reply.is_search = is_search;
     send_connect_reply(reply, handshake_cipher, io.get_entropy(), address,

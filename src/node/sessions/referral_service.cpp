@@ -29,13 +29,15 @@ void ReferralService::handle_request(JoinRequest request, TimePoint now) {
     lookup.waiting_requests.push_back(std::move(request));
   }
   if (is_new) {
-    locate_match_(key.first, key.second, [this, &lookup](std::optional<MatchLocation> location, TimePoint end_time) {
-      lookup.location = std::move(location);
-      lookup.end_time = end_time;
-      for (JoinRequest& waiting_request : std::exchange(lookup.waiting_requests, {})) {
-        send_referral(waiting_request, lookup.location);
-      }
-    });
+    locate_match_(
+        key.first, key.second,
+        [this, &lookup](std::optional<MatchLocation> location, TimePoint end_time) {
+          lookup.location = std::move(location);
+          lookup.end_time = end_time;
+          for (JoinRequest& waiting_request : std::exchange(lookup.waiting_requests, {})) {
+            send_referral(waiting_request, lookup.location);
+          }
+        });
   }
 }
 

@@ -136,7 +136,8 @@ SendPlan SendPolicy::plan_tick(const TickHistory& history, const LinkState& link
   // The link is probably in an outage, which can end long before the next tick.
   plan.events.repeats_between_ticks =
       oldest_event_tick && link.kind == LinkKind::kSteady && link.has_message_credit &&
-      link.round_trip_time < kMaxOutageRepeatRoundTrip && link.silence > get_tick_offset(1, context_.tick_rate) &&
+      link.round_trip_time < kMaxOutageRepeatRoundTrip &&
+      link.silence > get_tick_offset(1, context_.tick_rate) &&
       context_.match.get_tick() - *oldest_event_tick < context_.count_ticks(kOldEventAge) &&
       !context_.is_shedding() && !context_.gateway.is_highly_loaded;
   if (const Tick tick = context_.match.get_tick();

@@ -351,7 +351,8 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   policy_.record_message(link_.send_path_probe(plan.allows_path_search, now));
   is_event_repeat_due_ = plan.events.repeats_between_ticks;
   if (is_event_repeat_due_) {
-    context_.event_repeat_time = std::min(context_.event_repeat_time, now + get_tick_offset(1, context_.tick_rate) / 2);
+    context_.event_repeat_time =
+        std::min(context_.event_repeat_time, now + get_tick_offset(1, context_.tick_rate) / 2);
   }
   if (link_.get_path_mtu().is_below_minimum()) {
     end(DisconnectReason::kPathMtuTooSmall, true, now);

@@ -160,7 +160,7 @@ class Session {
   Tick stall_start_tick_ = 0;  // Valid while `is_client_stalled_`.
   Tick status_tick_ = 0;       // Of the last LinkStatus.
   Tick snapshot_tick_ = 0;
-  Tick list_tick_ = 0;         // Of the last replica list.
+  Tick list_tick_ = 0;  // Of the last replica list.
   // The seat's `tick - next_input_sequence` when this replica first saw it. Its growth is the
   // number of ticks that had no input.
   std::int64_t initial_input_offset_;

@@ -48,7 +48,7 @@ struct SessionContext {
   std::uint16_t replica_list_hash = 0;
   Tick replicated_tick = 0;
   TimePoint event_repeat_time = kNever;  // Primary: when Session::repeat_recent_events is due.
-  EventSequence saved_event_end = 1;  // The events below it are saved.
+  EventSequence saved_event_end = 1;     // The events below it are saved.
   // Primary: it has been sending the events below this for kMaxEventBacklogAge.
   EventSequence overdue_event_end = 1;
 };

@@ -112,8 +112,10 @@ void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
       pending_joins_.push_back({std::move(request), seat.has_value()});
       return;
     }
-    // A successor of this primary may have freed a seat, or may lack the kick. The client repeats its request.
-    if ((reason == DisconnectReason::kMatchFull || reason == DisconnectReason::kKicked) && !poll_leadership(now)) {
+    // A successor of this primary may have freed a seat, or may lack the kick. The client repeats
+    // its request.
+    if ((reason == DisconnectReason::kMatchFull || reason == DisconnectReason::kKicked) &&
+        !poll_leadership(now)) {
       return;
     }
     refusal = {request.identity.nonce, request.identity.token_id, reason};

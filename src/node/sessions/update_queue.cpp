@@ -101,7 +101,8 @@ bool UpdateQueue::release_ticks(TimePoint now) {
 // recent ones are sent. Otherwise only those are that keep the minimum rate, and only if they
 // cannot delay the newest by much.
 void UpdateQueue::send_superseded_snapshots(Session& session, std::size_t player,
-                                            const Batch& selected, Tick newest_tick, TimePoint now) const {
+                                            const Batch& selected, Tick newest_tick,
+                                            TimePoint now) const {
   if (context_.tick_rate <= kMinSnapshotRate) {
     return;  // See release_ticks.
   }
@@ -109,7 +110,8 @@ void UpdateQueue::send_superseded_snapshots(Session& session, std::size_t player
   const Tick max_age = kMaxLateSnapshotCount * tick_rate / kMinSnapshotRate;
   const Batch* previous = nullptr;  // The last batch with a snapshot that may be sent.
   for (const Batch* batch = batches_.data(); batch <= &selected; ++batch) {
-    if (batch->tick < session.get_join_tick() || (!batch->entries[player].plan.snapshot && batch != &selected)) {
+    if (batch->tick < session.get_join_tick() ||
+        (!batch->entries[player].plan.snapshot && batch != &selected)) {
       continue;
     }
     if (previous != nullptr &&

@@ -153,7 +153,8 @@ bool PeerProber::can_attribute_latency() const {
 
 // Once the slowness is confirmed, overlapping rounds would only fill a throttled link.
 bool PeerProber::needs_frequent_rounds() const {
-  return can_attribute_latency() && !(context_.peer_delay.is_slow() && were_rounds_overlapping_) && context_.peer_delay.needs_probes(context_.get_now());
+  return can_attribute_latency() && !(context_.peer_delay.is_slow() && were_rounds_overlapping_) &&
+         context_.peer_delay.needs_probes(context_.get_now());
 }
 
 void PeerProber::record_simulation(Duration duration) {

@@ -54,11 +54,11 @@ class PeerProber {
   CostModel& costs_;
   PeerCostWindow snapshot_costs_;
   Random random_;
-  TimePoint round_time_;              // The scheduled start of the next round.
+  TimePoint round_time_;                  // The scheduled start of the next round.
   bool were_rounds_overlapping_ = false;  // The last round took longer than a short interval.
-  bool is_suspected_ = false;         // When that round was scheduled.
-  Duration simulation_time_{};        // Of all steps.
-  Duration round_simulation_time_{};  // The part of that before `round_time_`.
+  bool is_suspected_ = false;             // When that round was scheduled.
+  Duration simulation_time_{};            // Of all steps.
+  Duration round_simulation_time_{};      // The part of that before `round_time_`.
   std::optional<Duration> reported_latency_;
   std::optional<Duration> peer_latency_;  // The last one that any peer has reported.
   Duration mean_latency_{};

@@ -18,9 +18,11 @@ class Worker::Implementation final : private PeerReceiver {
         directory(context, [this] { return get_stats(); }) {
     serve_primary_requests(context, matches);
     matches.get_gateway().set_location_lookup(std::bind_front(&Implementation::locate_match, this));
-    context.messages.subscribe<MatchLocationResponse>([this](const MatchLocationResponse& response) {
-      location_callbacks_.extract(response.lookup_id).mapped()(response.location, context.get_now());
-    });
+    context.messages.subscribe<MatchLocationResponse>(
+        [this](const MatchLocationResponse& response) {
+          location_callbacks_.extract(response.lookup_id)
+              .mapped()(response.location, context.get_now());
+        });
   }
 
   // Runs `function` as one call from the driver at `now`.
@@ -144,7 +146,8 @@ class Worker::Implementation final : private PeerReceiver {
 
   using LocationCallback = std::function<void(std::optional<MatchLocation>, TimePoint)>;
 
-  void locate_match(const std::string& match_id, Incarnation incarnation, LocationCallback respond) {
+  void locate_match(const std::string& match_id, Incarnation incarnation,
+                    LocationCallback respond) {
     if (const MatchConfig* const config = voters.find_running_config(incarnation)) {
       respond(MatchLocation{.replicas = get_members(*config)}, context.get_now());
       return;
@@ -221,12 +224,14 @@ void Worker::handle_peer_datagram(const Address& /*source*/, std::span<std::byte
 
 void Worker::handle_store_response(std::uint64_t request_id, Result<StoreResponse> response,
                                    TimePoint now) {
-  implementation_->run_call(
-      now, [&] { implementation_->context.store.handle_response(request_id, std::move(response)); });
+  implementation_->run_call(now, [&] {
+    implementation_->context.store.handle_response(request_id, std::move(response));
+  });
 }
 
 void Worker::handle_local_message(const LocalMessage& message, TimePoint now) {
-  implementation_->run_call(now, [&] { implementation_->context.messages.handle_message(message); });
+  implementation_->run_call(now,
+                            [&] { implementation_->context.messages.handle_message(message); });
 }
 
 void Worker::handle_journal_progress(const JournalProgress& progress, TimePoint now) {

@@ -32,7 +32,8 @@ void ConfigChannel::handle_message(const VoterMessage& message, TimePoint now) {
   }
 }
 
-// Rule P9. A proposer's own voter accepts first, so each acceptance of a ballot proves that one too.
+// Rule P9. A proposer's own voter accepts first, so each acceptance of a ballot proves that one
+// too.
 const AcceptRequest* ConfigChannel::find_decided_request(const VoterMessage& message) const {
   const auto* request = std::get_if<AcceptRequest>(&message.body);
   if (request != nullptr && request->value.primary.id != voter_.get_id()) {

@@ -181,7 +181,7 @@ bool holds_for_any_voters(const RunState& state, const TrackedMatch& match,
 }
 
 bool had_no_quorum(const RunState& state, const TrackedMatch& match, const TimeInterval& interval,
-FaultFilter filter = is_replica_loss) {
+                   FaultFilter filter = is_replica_loss) {
   return holds_for_any_voters(state, match, interval,
                               [&](Members voters, const TimeInterval& part) {
                                 return has_lost_majority(state, voters, part, filter) ||
@@ -192,7 +192,7 @@ FaultFilter filter = is_replica_loss) {
 // Voters do not survive their processes, so after the kill of a majority only outcome recovery is
 // left. A partitioned majority still reaches itself, so for it the other replicas have failed.
 bool was_majority_killed_or_partitioned(const RunState& state, const TrackedMatch& match,
-                         const TimeInterval& interval) {
+                                        const TimeInterval& interval) {
   return holds_for_any_voters(state, match, interval,
                               [&](Members voters, const TimeInterval& part) {
                                 return has_lost_majority(state, voters, part, ends_process) ||
@@ -349,8 +349,8 @@ bool was_waiting_for_game_load(const RunState& state, const TrackedMatch& match,
 }
 
 // True if no design could have kept the match playing during `interval`. Without a quorum,
-// that takes only a disabled only standby, or a fault of the primary, after which a standby may stay
-// sealed.
+// that takes only a disabled only standby, or a fault of the primary, after which a standby may
+// stay sealed.
 bool was_match_disabled(const RunState& state, const TrackedMatch& match,
                         const TimeInterval& interval) {
   const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);

@@ -17,7 +17,9 @@ class ScenarioHost {
   // Returns WorkerEndpoint::node of the node with that index.
   [[nodiscard]] virtual std::string get_node_name(int node_index) const = 0;
   // Only a simulation knows this.
-  [[nodiscard]] virtual bool has_worker_stopped(int /*node_index*/, WorkerId /*id*/) { return false; }
+  [[nodiscard]] virtual bool has_worker_stopped(int /*node_index*/, WorkerId /*id*/) {
+    return false;
+  }
   // Answered through Director::handle_control_response. If the node does not answer, the host may
   // report kUnavailable or nothing: the director has its own timeout.
   virtual void submit_control_request(std::uint64_t request_id, int node_index,

@@ -58,7 +58,7 @@ class ReadCheck {
                               read.event_hashes[event.sequence - 1] == event.content_hash;
         if (!is_equal && (is_complete || event.sequence <= read.saved_event_count)) {
           return fmt::format("has {} events without event {}, which {} received",
-                          read.event_hashes.size(), event.sequence, client.player_id);
+                             read.event_hashes.size(), event.sequence, client.player_id);
         }
       }
     }
@@ -70,13 +70,13 @@ class ReadCheck {
     if (result.phase == MatchPhase::kEnded && saved_end_ != nullptr &&
         (result.last_tick != saved_end_->position.tick || result.result != saved_end_->result)) {
       return fmt::format("ends at tick {}, and differs from the saved end at tick {}",
-                                     result.last_tick, saved_end_->position.tick);
+                         result.last_tick, saved_end_->position.tick);
     }
     const auto witness = std::ranges::find(players_.clients, ClientHistory::kAllTicks,
                                            &ClientHistory::expects_events_through_tick);
     if (result.phase == MatchPhase::kAborted && witness != players_.clients.end()) {
-      return fmt::format("is aborted ({}), but {} was told match_ended",
-                                     result.end_reason, witness->player_id);
+      return fmt::format("is aborted ({}), but {} was told match_ended", result.end_reason,
+                         witness->player_id);
     }
     return std::nullopt;
   }
@@ -121,9 +121,9 @@ std::vector<std::string> check_backend_reads(const BackendHistories& backend,
                                ends.contains(match_id) ? &ends.at(match_id) : nullptr, losses);
     for (const ResultRead& read : history->second.reads) {
       if (const std::optional<std::string> answer = read_check.check_read(read)) {
-        failures.push_back(fmt::format("{:.3f} s after the warm-up, the result of {} {}",
-                        to_seconds(read.interval.end - match.measured_interval.start), match_id,
-                        *answer));
+        failures.push_back(fmt::format(
+            "{:.3f} s after the warm-up, the result of {} {}",
+            to_seconds(read.interval.end - match.measured_interval.start), match_id, *answer));
         break;
       }
     }

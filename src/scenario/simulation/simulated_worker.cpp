@@ -52,7 +52,8 @@ TimePoint SimulatedWorker::get_client_poll_time(TimePoint arrival_time) const {
 Duration SimulatedWorker::deliver_client_datagrams(TimePoint now) {
   const Duration receive_cost = environment_.options.costs.datagram_receive;
   const TimePoint start_time = cpu_time_;
-  while (client_socket_.get_next_arrival_time() <= now && !service_->must_pause_client_input(cpu_time_ - start_time)) {
+  while (client_socket_.get_next_arrival_time() <= now &&
+         !service_->must_pause_client_input(cpu_time_ - start_time)) {
     SimulatedDatagram datagram = client_socket_.take_datagram();
     if (!process_.conditions.blocks_client_input) {
       cpu_time_ += receive_cost;

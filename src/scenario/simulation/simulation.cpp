@@ -144,7 +144,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
       } else {
         std::erase_if(failures, [&](const std::string& failure) {
           return failure.starts_with(match_id + " ") ||
- failure.find(fmt::format("after the start: {} ", match_id)) != std::string::npos;
+                 failure.find(fmt::format("after the start: {} ", match_id)) != std::string::npos;
         });
       }
       return true;
