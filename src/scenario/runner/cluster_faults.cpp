@@ -144,6 +144,8 @@ void ClusterFaults::add_node_fault(int node_index, const Fault& fault, TimePoint
   for (AppliedFault& earlier : node.faults) {
     if (is_kill(fault.action) && earlier.fault.action == FaultAction::kPause) {
       earlier.interval.end = std::min(earlier.interval.end, now);
+    } else if (is_kill(fault.action) && earlier.fault.action == FaultAction::kDrain) {
+      end_time = std::max(end_time, earlier.interval.end);  // The node restarts only then.
     }
   }
   node.faults.push_back({fault, {now, end_time}});
