@@ -90,6 +90,11 @@ TEST(LossyPathTest, LargeFramesCrossALongAndLossyPath) {
               testing::IsEmpty());
 }
 
+// Its proposal to four voters takes seconds, and delays its handover.
+TEST(SlowMachineKnownIssueTest, PlayResumesIfAThrottledPrimaryHasFiveVoters) {
+  expect_known_scenario_failure(read_open_fault("sweep_2003490"), kLateResume);
+}
+
 TEST(SlowMachineKnownIssueTest, SlowOnlyStandbyIsReplaced) {
   expect_known_scenario_failure(read_open_fault("sweep_9051595"), kLowRate);
 }
