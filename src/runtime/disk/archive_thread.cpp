@@ -2,8 +2,7 @@
 
 namespace tickwire {
 
-ArchiveThread::ArchiveThread(ArchiveStore store)
-    : store_(std::move(store)), thread_([this] { run_loop(); }) {}
+ArchiveThread::ArchiveThread(ArchiveStore store) : store_(store), thread_([this] { run_loop(); }) {}
 
 void ArchiveThread::submit(ArchiveTask task) {
   tasks_.push(std::move(task));

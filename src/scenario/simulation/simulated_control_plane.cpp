@@ -9,11 +9,11 @@ constexpr Duration kApiLatency = 200us;
 
 SimulatedControlPlane::SimulatedControlPlane(SimulationEnvironment& environment,
                                              ProcessContext& process, WorkerOptions options,
-                                             std::vector<WorkerEndpoint> workers)
+                                             const std::vector<WorkerEndpoint>& workers)
     : SimulatedThread(environment, process, options.endpoint.peer_address) {
   ServiceIo& io = *this;
-  service_ = std::make_unique<ControlPlane>(std::move(options), std::move(workers),
-                                            environment.game, io, get_local_time());
+  service_ = std::make_unique<ControlPlane>(std::move(options), workers, environment.game, io,
+                                            get_local_time());
 }
 
 SimulatedControlPlane::~SimulatedControlPlane() {

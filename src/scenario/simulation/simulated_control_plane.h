@@ -15,7 +15,7 @@ extern template class SimulatedThread<ControlPlane, ServiceIo>;
 class SimulatedControlPlane final : public SimulatedThread<ControlPlane, ServiceIo> {
  public:
   SimulatedControlPlane(SimulationEnvironment& environment, ProcessContext& process,
-                        WorkerOptions options, std::vector<WorkerEndpoint> workers);
+                        WorkerOptions options, const std::vector<WorkerEndpoint>& workers);
   // Answers the open requests with kUnavailable.
   ~SimulatedControlPlane() override;
 
