@@ -49,6 +49,22 @@ TEST_F(DeposedPrimaryTest, ReleasesNothingForAnEndedRecordThatDoesNotListIt) {
   EXPECT_LE(deposed.replica.get_saved_tick(), replicated_tick);
 }
 
+TEST(SealTest, RequestOfAnEarlierRevisionSealsNothing) {
+  RunningMatch match({.machine_count = 6});
+  match.kill_machine(0);
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
+  ASSERT_TRUE(match.wait_until_steady());
+  match.run_for(500ms);
+  const MatchConfig config = match.config;
+  deliver_message(*match.find_host(config.standbys.at(0).id), config.standbys.at(1).worker,
+                  {.sender = config.standbys.at(1).id,
+                   .revision = 1,
+                   .config = std::nullopt,
+                   .body = TakeoverQuery{.is_seal = true}});
+  match.run_for(1s);
+  EXPECT_EQ(match.config.term, config.term);
+}
+
 TEST(SharedMachineTest, TakeoverDoesNotListASpareBesideAStandbyThatReturns) {
   RunningMatch match;
   match.machines[match.get_witness_machine(1)].accepts_replicas = false;

@@ -30,6 +30,10 @@ void Voter::handle_message(const WorkerEndpoint& sender, const VoterMessage& mes
       listed != nullptr && listed->worker.id != sender.id) {
     return;
   }
+  if (const auto* const status = std::get_if<VoterStatus>(&message.body);
+      status != nullptr && status->is_publishable) {
+    set_publishable_revision(message.revision);
+  }
   if (message.config) {
     store_if_newer(*message.config, message.revision, now);
   }
@@ -37,9 +41,6 @@ void Voter::handle_message(const WorkerEndpoint& sender, const VoterMessage& mes
   if (is_request(message.body)) {
     answer_request({message.sender, {.id = sender.id, .peer_address = sender.peer_address}},
                    message, now);
-  } else if (const auto* status = std::get_if<VoterStatus>(&message.body);
-             status != nullptr && status->is_publishable) {
-    set_publishable_revision(message.revision);
   } else if (const auto* notice = std::get_if<RecordNotice>(&message.body);
              notice != nullptr && notice->is_dismissal) {
     dismiss(now);
@@ -102,6 +103,11 @@ void Voter::adopt_published_record(const MatchRecord& record, TimePoint now) {
 void Voter::store_if_newer(const MatchConfig& config, Revision revision, TimePoint now) {
   if (revision <= record_.revision || config.incarnation != incarnation_ ||
       record_.config.is_final() || is_stopped_) {
+    return;
+  }
+  // Rule O3. Outcome recovery reads only the disks of listed voters, so no other may prove an end.
+  if (config.phase == MatchPhase::kEnded && config.find_voter(id_) == nullptr &&
+      publishable_revision_ < revision) {
     return;
   }
   if (is_listed() || dismissal_time_ == kNever) {

@@ -101,8 +101,8 @@ class Voter {
   [[nodiscard]] VoterStatus get_status(TimePoint now) const;
   // When the voter last had a request from another voter, or else when it was constructed.
   [[nodiscard]] TimePoint get_request_time() const { return request_time_; }
-  // False while the record is in phase kEnded, and no voter is known to have fsynced it. It must
-  // not reach a client, the backend, an archive file or the store until then.
+  // False while the record is in phase kEnded, and no listed voter is known to have fsynced it. It
+  // must not reach a client, the backend, an archive file or the store until then.
   [[nodiscard]] bool is_publishable() const;
   [[nodiscard]] bool is_listed() const { return record_.config.find_voter(id_) != nullptr; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
