@@ -48,7 +48,7 @@ groups:
           or tickwire:events_after_gap{kind="game_crashed"}
         labels: {severity: critical}
         annotations:
-          summary: The game crashed a node, or did not return from a tick.
+          summary: The process of a game crashed, or did not return from a tick.
       - alert: TickwireGameLoadFailed
         expr: >-
           increase(tickwire_events_total{kind="game_load_failed"}[5m]) > 0

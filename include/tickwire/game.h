@@ -88,13 +88,13 @@ enum class LeaveReason : std::uint8_t {
   kQuit,
   kTimedOut,  // The grace period after a disconnect has passed.
   kKicked,
-  kCrashedGame,  // The player's input crashed an earlier primary.
+  kCrashedGame,  // The player's input has crashed the game.
 };
 
 // One match. The primary runs it, and the standbys receive the World and the output of `save` after
 // every tick, so the game need not be deterministic. Within a tick the order is: seat changes,
-// backend commands, each player's inputs and commands, then `step`. An exception ends this match
-// only.
+// backend commands, each player's inputs and commands, then `step`. On a node, each instance has a
+// process of its own, so an exception, a crash or an endless loop affects this match only.
 class Game {
  public:
   virtual ~Game() = default;
@@ -128,7 +128,7 @@ class Game {
   // bytes that have changed go to each standby.
   virtual void save(Bytes& /*output*/) const {}
   // Continues the match from the World and the output of `save` at one tick. Called once, on an
-  // instance that has not run, and on another thread than the ticks. Both arguments are valid only
+  // instance that has not run. Both arguments are valid only
   // during the call. Players may be waiting for it after a failover, so load the level in
   // GameDefinition::create_match. An error ends the match.
   virtual Status restore(const World& /*world*/, ByteSpan saved) { return load(saved); }
@@ -161,6 +161,10 @@ struct GameDefinition {
   std::vector<ParameterSpec> parameters{};
   // Called on every replica, from any thread. After an error, up to four other nodes are tried.
   std::function<Result<MatchSetup>(const MatchInfo&)> create_match;
+  // Optional. A node calls it once at its start, and all its game processes share the memory that
+  // it fills. It must leave no thread running. An error stops the node. Replays and simulations do
+  // not call it, so have it fill a cache that `create_match` would otherwise fill.
+  std::function<Status()> load_shared_assets{};
 };
 
 }  // namespace tickwire

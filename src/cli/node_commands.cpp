@@ -12,6 +12,9 @@ namespace {
 Result<NodeOutcome> run_node_command(const NodeOptions& options, const NodeConfigHook& hook,
                                      const GameDefinition& game) {
   TICKWIRE_RETURN_IF_ERROR(check_cipher_support());
+  // First, so that no game inherits a setting, such as the password of the store.
+  const Result<std::unique_ptr<ForkServer>> fork_server = ForkServer::start(game);
+  TICKWIRE_RETURN_IF_ERROR(fork_server);
   Result<NodeConfig> config = options.load_config();
   TICKWIRE_RETURN_IF_ERROR(config);
   if (hook) {
@@ -26,7 +29,8 @@ Result<NodeOutcome> run_node_command(const NodeOptions& options, const NodeConfi
               {"incomplete_results", summary->incomplete_results},
               {"warnings", summary->warnings}});
   }
-  return run_node(std::move(*config), game);
+  TICKWIRE_RETURN_IF_ERROR((*fork_server)->wait_until_ready());
+  return run_node(std::move(*config), game, **fork_server);
 }
 
 int report_outcome(const Result<NodeOutcome>& outcome) {

@@ -201,6 +201,15 @@ inline std::size_t read_element_count(ByteReader& reader) {
   return count;
 }
 
+// Reads a vector of at most `max_count` elements, which bounds the memory of large elements.
+template <class Element>
+void read_bounded_vector(ByteReader& reader, std::vector<Element>& value, std::size_t max_count) {
+  if (ByteReader(reader).read_varint() > max_count) {
+    reader.fail();
+  }
+  read_values(reader, value);
+}
+
 template <class Element>
   requires(!std::same_as<Element, std::byte>)
 struct Serializer<std::vector<Element>> {

@@ -132,7 +132,7 @@ void add_cluster_commands(CommandLine& command_line) {
                   "Run the nodes with this program, such as a production build (default: this one)")
       ->check(CLI::ExistingFile);
   command.add_flag("--enable-fault-injection", options.enable_fault_injection,
-                   "For tests only: accept matches whose players can crash a node");
+                   "For tests only: accept matches whose players can crash the game");
   command.add_flag("--json", arguments->prints_json, "When ready, print one line of JSON");
 }
 

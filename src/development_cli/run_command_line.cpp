@@ -16,7 +16,7 @@ struct FaultOptions {
     const std::string group = "For tests only";
     CLI::Option* const enable = command
                                     .add_flag("--enable-fault-injection", enables_fault_injection,
-                                              "Accept matches whose players can crash this process")
+                                              "Accept matches whose players can crash the game")
                                     ->group(group);
     command.add_option("--fault-file", fault_file, "Apply the faults in this shared file")
         ->needs(enable)

@@ -95,7 +95,8 @@ void ChildProcess::reap_process() {
   const std::scoped_lock lock(mutex_);
   rusage usage{};
   wait4(pid_, nullptr, 0, &usage);
-  final_cpu_time_ = from_timeval(usage.ru_utime) + from_timeval(usage.ru_stime);
+  final_cpu_time_ =
+      std::max(final_cpu_time_, from_timeval(usage.ru_utime) + from_timeval(usage.ru_stime));
   exit_status_ = info.si_status + (info.si_code == CLD_EXITED ? 0 : 128);
   exited_.notify_all();
 }
@@ -103,6 +104,10 @@ void ChildProcess::reap_process() {
 void ChildProcess::send_signal(int signal_number) {
   const std::scoped_lock lock(mutex_);
   if (pid_ > 0 && !exit_status_) {
+    if (signal_number == SIGKILL) {  // Its descendants will be reaped by another process.
+      final_cpu_time_ = read_process_cpu_time(pid_) +
+                        read_descendant_usage(pid_, /*reads_memory=*/false).cpu_time;
+    }
     kill(pid_, signal_number);
   }
 }
@@ -123,7 +128,8 @@ void ChildProcess::kill_and_wait() {
 
 ProcessUsage ChildProcess::get_usage() const {
   const std::scoped_lock lock(mutex_);
-  return exit_status_ ? ProcessUsage{.cpu_time = final_cpu_time_} : read_process_usage(pid_);
+  return exit_status_ ? ProcessUsage{.cpu_time = final_cpu_time_}
+                      : read_process_usage(pid_) += read_descendant_usage(pid_);
 }
 
 }  // namespace tickwire

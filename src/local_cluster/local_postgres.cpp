@@ -205,9 +205,6 @@ ProcessUsage LocalPostgres::get_usage() const {
   for (const RestartableProcess& server : members_) {
     usage += server.get_usage();
     if (server.is_running()) {
-      for (const pid_t child : list_children(server.get_pid())) {
-        usage += read_process_usage(child);
-      }
       for (const int field : {16, 17}) {  // The user and the system time of exited children.
         usage.cpu_time += Duration(1s) *
                           read_process_field(std::to_string(server.get_pid()), field) /

@@ -2,6 +2,7 @@
 // `allows_fault_injection`. test_support/fault_commands.h has the implementation.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <string_view>
 
@@ -14,8 +15,11 @@ class Simulation;
 // No schema declares this type.
 inline constexpr EventType kInjectedEventType{0xffff};
 
-// Replaces the SIGSEGV of an injected crash. If it returns, the tick fails.
-using CrashHook = std::function<void()>;
+enum class GameFault : std::uint8_t { kCrash, kKill, kHang };
+
+// Replaces the SIGSEGV, SIGKILL or endless loop of an injected fault. If it returns, the tick
+// fails.
+using FaultHook = std::function<void(GameFault fault)>;
 
 // Each function returns false, and does nothing, for a command that belongs to the game.
 struct FaultCommandHandlers {

@@ -126,31 +126,6 @@ void read_round_trips(ByteReader& reader, Frame& frame) {
   }
 }
 
-void write_events(ByteWriter& writer, const Frame& frame) {
-  writer.write_varint(frame.events.size());
-  for (std::size_t index = 0; index < frame.events.size(); ++index) {
-    write_event_content(writer, frame.get_event(index));
-    if (const FrameEvent& event = frame.events[index];
-        event.audience.kind == Audience::Kind::kGroup) {
-      write_values(writer, event.group_members);
-    }
-  }
-}
-
-void read_events(ByteReader& reader, bool has_group_members, Frame& frame) {
-  std::size_t count = read_element_count(reader);
-  if (count == 0 || count > kMaxEventsPerTick) {
-    reader.fail();
-  }
-  for (; count > 0 && reader.is_ok(); --count) {
-    frame.add_event(read_event_content(reader));
-    if (FrameEvent& event = frame.events.back();
-        has_group_members && event.audience.kind == Audience::Kind::kGroup) {
-      read_values(reader, event.group_members);
-    }
-  }
-}
-
 bool is_valid_seat_change(const SeatChange& change) {
   return change.kind <= SeatChange::Kind::kLeave &&
          change.leave_reason <= LeaveReason::kCrashedGame &&
@@ -185,6 +160,31 @@ EventView read_event_content(ByteReader& reader) {
     return {};
   }
   return event;
+}
+
+void write_frame_events(ByteWriter& writer, const Frame& frame) {
+  writer.write_varint(frame.events.size());
+  for (std::size_t index = 0; index < frame.events.size(); ++index) {
+    write_event_content(writer, frame.get_event(index));
+    if (const FrameEvent& event = frame.events[index];
+        event.audience.kind == Audience::Kind::kGroup) {
+      write_values(writer, event.group_members);
+    }
+  }
+}
+
+void read_frame_events(ByteReader& reader, bool has_group_members, Frame& frame) {
+  std::size_t count = read_element_count(reader);
+  if (count == 0 || count > kMaxEventsPerTick) {
+    reader.fail();
+  }
+  for (; count > 0 && reader.is_ok(); --count) {
+    frame.add_event(read_event_content(reader));
+    if (FrameEvent& event = frame.events.back();
+        has_group_members && event.audience.kind == Audience::Kind::kGroup) {
+      read_values(reader, event.group_members);
+    }
+  }
 }
 
 void StateChange::clear() {
@@ -250,7 +250,7 @@ void encode_frame(const Frame& frame, Bytes& output) {
     write_values(writer, frame.round_trips);
   }
   if (!frame.events.empty()) {
-    write_events(writer, frame);
+    write_frame_events(writer, frame);
   }
   if (frame.is_last) {
     write_values(writer, frame.result);
@@ -283,7 +283,7 @@ Status decode_frame(ByteSpan bytes, Frame& frame) {
     read_round_trips(reader, frame);
   }
   if (header.has_events) {
-    read_events(reader, /*has_group_members=*/bytes.front() != std::byte{1}, frame);
+    read_frame_events(reader, /*has_group_members=*/bytes.front() != std::byte{1}, frame);
   }
   if (header.is_last) {
     read_values(reader, frame.result);

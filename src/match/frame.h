@@ -95,6 +95,13 @@ void write_event_content(ByteWriter& writer, const EventView& event);
 // One bit per PlayerIndex.
 using ViewerMask = std::array<std::uint8_t, (kMaxPlayerCount + kMaxSpectatorCount) / 8>;
 
+[[nodiscard]] inline bool has_viewer(const ViewerMask& mask, std::size_t viewer) {
+  return ((mask[viewer / 8] >> (viewer % 8)) & 1) != 0;
+}
+inline void add_viewer(ViewerMask& mask, std::size_t viewer) {
+  mask[viewer / 8] |= static_cast<std::uint8_t>(1U << (viewer % 8));
+}
+
 struct FrameEvent {
   EventType type;
   Audience audience;
@@ -186,6 +193,10 @@ struct Frame {
   void add_event(const EventView& event, const ViewerMask& group_members = {});
   bool operator==(const Frame&) const = default;
 };
+
+// Encode and decode the events of `frame`, of which there must be at least one.
+void write_frame_events(ByteWriter& writer, const Frame& frame);
+void read_frame_events(ByteReader& reader, bool has_group_members, Frame& frame);
 
 // Appends the encoding of `frame`, which Match::produce_frame has completed, to `output`.
 void encode_frame(const Frame& frame, Bytes& output);

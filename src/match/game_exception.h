@@ -1,6 +1,6 @@
 #pragma once
 
-#include <exception>
+#include <stdexcept>
 
 #include "common/error.h"
 #include "tickwire/game.h"
@@ -15,6 +15,11 @@ inline Status truncate_game_error(const Status& error) {
              : Status(error.get_code(), message.substr(0, kMaxLogMessageBytes) + "...");
 }
 
+// An exception that catch_game_exception has already caught in the game's process.
+struct GameError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // Returns the result of `function`, or the exception of the game as an error.
 template <class Function>
 auto catch_game_exception(Function function) -> decltype(function()) {
@@ -24,6 +29,8 @@ auto catch_game_exception(Function function) -> decltype(function()) {
       result = truncate_game_error(to_status(result));
     }
     return result;
+  } catch (const GameError& error) {
+    return truncate_game_error({StatusCode::kInternal, error.what()});
   } catch (const std::exception& exception) {
     return truncate_game_error(
         make_error(StatusCode::kInternal, "the game threw an exception: {}", exception.what()));

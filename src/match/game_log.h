@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/rate_limiter.h"
+#include "common/serialization.h"
 #include "tickwire/game.h"
 
 namespace tickwire {
@@ -15,6 +16,7 @@ struct GameLogMessage {
   Tick tick = 0;
   std::string text;
 
+  TICKWIRE_FIELDS(level, tick, text)
   bool operator==(const GameLogMessage&) const = default;
 };
 
@@ -24,6 +26,8 @@ using GameLogHandler = std::function<void(GameLogMessage message)>;
 // The rate is measured in ticks, so this class reads no clock.
 class GameLog {
  public:
+  static constexpr int kBurstMessageCount = 200;
+
   explicit GameLog(int tick_rate) : tick_rate_(tick_rate) {}
 
   // First passes the messages that were written without a handler, such as those of Game::start.
@@ -33,8 +37,6 @@ class GameLog {
   void finish_tick(Tick tick, bool is_last);
 
  private:
-  static constexpr int kBurstMessageCount = 200;
-
   void deliver_message(GameLogMessage message);
 
   int tick_rate_;

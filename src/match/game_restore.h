@@ -10,11 +10,4 @@ namespace tickwire {
 Status restore_game_instance(Game& game, const World& world, ByteSpan saved,
                              bool requires_equal_bytes);
 
-// An instance with a copy of the state that it is to continue from, for another thread.
-struct DetachedGame {
-  std::unique_ptr<Game> game;
-  World world;
-  Bytes saved;
-};
-
 }  // namespace tickwire

@@ -1,7 +1,6 @@
 #include "match/match.h"
 
 #include <algorithm>
-#include <atomic>
 
 #include "common/error.h"
 #include "match/game_exception.h"
@@ -12,36 +11,10 @@
 namespace tickwire {
 namespace {
 
-thread_local std::atomic<const Match*> executing_match = nullptr;
-
-// A signal handler that sees a match here may use everything else on this thread.
-void set_executing_match(const Match* match) {
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  executing_match.store(match, std::memory_order_relaxed);
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-}
-
-Result<std::shared_ptr<const WorldLayout>> create_layout(const GameDefinition& game,
-                                                         const MatchSpec& spec,
-                                                         const MatchSetup& setup) {
-  std::vector<std::size_t> capacities;
-  for (const TypeInfo& type : game.schema->get_types()) {
-    capacities.push_back(type.options.capacity);
-  }
-  for (const auto& [type, capacity] : setup.capacities) {
-    if (type.index >= capacities.size()) {
-      return make_error(StatusCode::kInternal,
-                        "MatchSetup::capacities names the undeclared type {}", type.index);
-    }
-    capacities[type.index] = capacity;
-  }
-  return WorldLayout::create(game.schema, capacities,
-                             spec.player_capacity + spec.spectator_capacity);
-}
+// Passed in place of the output of Game::save if a tick does not need that.
+thread_local Bytes empty_saved_state;
 
 void normalize_inputs(const MatchState& state, std::vector<FrameInput>& inputs) {
-  std::erase_if(inputs,
-                [&](const FrameInput& entry) { return !state.seats.is_occupied(entry.player); });
   if (!std::ranges::is_sorted(inputs, {}, &FrameInput::player)) {
     // Unlike a stable sort, this does not allocate.
     std::ranges::sort(inputs, {}, [](const FrameInput& entry) {
@@ -83,7 +56,7 @@ Result<std::unique_ptr<Match>> Match::construct(const GameDefinition& game, Matc
   TICKWIRE_RETURN_IF_ERROR(validate_match_build(spec, game));
   TICKWIRE_RETURN_IF_ERROR(validate_match_spec(spec, game));
   spec.build = game.build;
-  const auto layout = create_layout(game, spec, setup);
+  const auto layout = create_match_layout(game, spec, setup.capacities);
   TICKWIRE_RETURN_IF_ERROR(layout);
   return std::unique_ptr<Match>(
       new Match(std::make_unique<Parts>(std::move(spec), *layout, std::move(setup))));
@@ -93,9 +66,38 @@ Result<std::unique_ptr<Match>> Match::create(const GameDefinition& game, MatchSp
                                              MatchSetup setup) {
   Result<std::unique_ptr<Match>> match = construct(game, std::move(spec), std::move(setup));
   TICKWIRE_RETURN_IF_ERROR(match);
-  TICKWIRE_RETURN_IF_ERROR(
-      catch_game_exception([&] { return (*match)->parts_->simulation.start_game(); }));
+  Simulation& simulation = (*match)->parts_->simulation;
+  TICKWIRE_RETURN_IF_ERROR(catch_game_exception([&] {
+    TICKWIRE_RETURN_IF_ERROR(simulation.start_game());
+    return (*match)->commit_start(simulation.get_outputs(), simulation.save_game());
+  }));
   return match;
+}
+
+Result<std::unique_ptr<Match>> Match::create(const GameDefinition& game, MatchSpec spec,
+                                             MatchSetup setup, TickOutputs& outputs) {
+  Result<std::unique_ptr<Match>> match = construct(game, std::move(spec), std::move(setup));
+  TICKWIRE_RETURN_IF_ERROR(match);
+  if (outputs.frame.is_last) {
+    return make_invalid_response_error("end of tick 0");
+  }
+  Frame frame;
+  TICKWIRE_RETURN_IF_ERROR((*match)->parts_->codec.apply_outputs(frame, outputs));
+  outputs.frame.first_event = (*match)->get_event_log().get_next_sequence();
+  TICKWIRE_RETURN_IF_ERROR((*match)->commit_start(outputs.frame, outputs.saved_state));
+  return match;
+}
+
+Status Match::commit_start(const Frame& outputs, Bytes& saved_state) {
+  MatchState& state = parts_->state;
+  if (!is_deterministic()) {
+    TICKWIRE_RETURN_IF_ERROR(validate_saved_size(saved_state.size(), 0));
+  }
+  Frame frame = outputs;
+  frame.state_hash = state.hash_input_tick(frame, saved_state);
+  state.append_events(frame);
+  state.commit_tick(frame);
+  return {};
 }
 
 Result<std::unique_ptr<Match>> Match::load(const GameDefinition& game, ByteSpan checkpoint,
@@ -136,56 +138,59 @@ Result<std::unique_ptr<Match>> Match::load(const GameDefinition& game, ByteSpan 
 template <class Step>
 Status Match::run_step(Step step) {
   if (error_.is_ok()) {
-    set_executing_match(this);
     error_ = catch_game_exception(step);
-    set_executing_match(nullptr);
   }
   return error_;
 }
 
-Status Match::produce_frame(Frame& frame, bool is_primary,
-                            const std::function<void()>& handle_step_end) {
+void Match::prepare_frame(Frame& frame) const {
+  check(frame.tick == get_tick() + 1 && !is_over(), "the frame does not follow the match's tick");
+  frame.first_event = get_event_log().get_next_sequence();
+  normalize_inputs(parts_->state, frame.inputs);
+}
+
+bool Match::needs_saved_state(const Frame& frame) const {
+  return frame.kind != FrameKind::kInput || parts_->state.is_private_hash_due(frame.tick);
+}
+
+Status Match::produce_frame(Frame& frame, bool is_primary) {
   return run_step([&]() -> Status {
-    check(frame.tick == get_tick() + 1 && !is_over(), "the frame does not follow the match's tick");
-    auto& [state, simulation, codec] = *parts_;
+    Simulation& simulation = parts_->simulation;
+    prepare_frame(frame);
     TICKWIRE_RETURN_IF_ERROR(prepare_game(/*requires_equal_bytes=*/false));
     if (frame.kind != FrameKind::kInput) {
-      codec.begin_tick();
+      parts_->codec.begin_tick();
     }
-    simulation.begin_tick(frame, is_primary);
-    for (auto change = frame.seat_changes.begin(); change != frame.seat_changes.end();) {
-      change =
-          simulation.apply_seat_change(*change) ? change + 1 : frame.seat_changes.erase(change);
-    }
-    normalize_inputs(state, frame.inputs);
-    TICKWIRE_RETURN_IF_ERROR(simulation.complete_tick(frame));
-    if (handle_step_end) {
-      handle_step_end();
-    }
-    TICKWIRE_RETURN_IF_ERROR(record_outputs(frame));
-    std::size_t event_byte_count = state.events.get_total_bytes();
-    for (std::size_t index = 0; index < frame.events.size(); ++index) {
-      event_byte_count += EventLog::count_event_bytes(frame.get_event(index));
-    }
-    if (event_byte_count > kMaxEventLogBytes) {
-      return make_error(StatusCode::kInternal, "tick {}: the match's events exceed {} bytes",
-                        frame.tick, kMaxEventLogBytes);
-    }
-    state.append_events(frame);
-    state.commit_tick(frame);
+    TICKWIRE_RETURN_IF_ERROR(simulation.run_tick(frame, is_primary));
+    TICKWIRE_RETURN_IF_ERROR(commit_produced_frame(
+        frame, simulation.get_outputs(), simulation.get_read_round_trips(),
+        needs_saved_state(frame) ? simulation.save_game() : empty_saved_state));
     simulation.finish_tick();
-    if (frame.kind == FrameKind::kFullState) {
-      codec.record_full_state(frame);
-    }
     return {};
   });
 }
 
-Status Match::record_outputs(Frame& frame) {
-  auto& [state, simulation, codec] = *parts_;
-  const Frame& outputs = simulation.get_outputs();
-  simulation.remove_unread_round_trips(frame);
-  frame.first_event = outputs.first_event;
+Status Match::produce_frame(Frame& frame, TickOutputs& outputs,
+                            const std::function<void()>& handle_step_end) {
+  return run_step([&]() -> Status {
+    if (frame.kind != FrameKind::kInput) {
+      parts_->codec.begin_tick();
+    }
+    TICKWIRE_RETURN_IF_ERROR(parts_->codec.apply_outputs(frame, outputs));
+    if (handle_step_end) {
+      handle_step_end();
+    }
+    return commit_produced_frame(frame, outputs.frame, outputs.read_round_trips,
+                                 outputs.saved_state);
+  });
+}
+
+Status Match::commit_produced_frame(Frame& frame, const Frame& outputs,
+                                    const ViewerMask& read_round_trips, Bytes& saved_state) {
+  MatchState& state = parts_->state;
+  std::erase_if(frame.round_trips, [&](const FrameRoundTrip& entry) {
+    return !has_viewer(read_round_trips, entry.player);
+  });
   frame.events = outputs.events;
   frame.event_payloads = outputs.event_payloads;
   frame.is_last = outputs.is_last;
@@ -194,9 +199,28 @@ Status Match::record_outputs(Frame& frame) {
   for (std::size_t index = 0; index < frame.command_receipts.size(); ++index) {
     frame.command_receipts[index].reply = outputs.command_receipts[index].reply;
   }
+  frame.state_change = outputs.state_change;
+  TICKWIRE_RETURN_IF_ERROR(record_state(frame, saved_state));
+  std::size_t event_byte_count = state.events.get_total_bytes();
+  for (std::size_t index = 0; index < frame.events.size(); ++index) {
+    event_byte_count += EventLog::count_event_bytes(frame.get_event(index));
+  }
+  if (event_byte_count > kMaxEventLogBytes) {
+    return make_error(StatusCode::kInternal, "tick {}: the match's events exceed {} bytes",
+                      frame.tick, kMaxEventLogBytes);
+  }
+  state.append_events(frame);
+  state.commit_tick(frame);
+  if (frame.kind == FrameKind::kFullState) {
+    parts_->codec.record_full_state(frame);
+  }
+  return {};
+}
+
+Status Match::record_state(Frame& frame, Bytes& saved_state) {
+  MatchState& state = parts_->state;
   if (frame.kind != FrameKind::kInput) {
-    frame.state_change = outputs.state_change;
-    Status status = codec.record_change(simulation.save_game(), frame);
+    Status status = parts_->codec.record_change(saved_state, frame);
     if (status.is_ok()) {
       frame.state_hash = state.compute_state_frame_hash(frame);
     }
@@ -206,7 +230,7 @@ Status Match::record_outputs(Frame& frame) {
     frame.kind = FrameKind::kInput;
   }
   frame.state_change.clear();
-  frame.state_hash = simulation.hash_input_tick();
+  frame.state_hash = state.hash_input_tick(frame, saved_state);
   return {};
 }
 
@@ -249,33 +273,58 @@ Status Match::apply_frame(const Frame& frame) {
   });
 }
 
+template <class Step>
+Status Match::repeat_frame(const Frame& frame, Step step) {
+  thread_local Frame copy;
+  TICKWIRE_RETURN_IF_ERROR(validate_order(frame));
+  copy = frame;
+  copy.first_event = get_event_log().get_next_sequence();
+  TICKWIRE_RETURN_IF_ERROR(step(copy));
+  if (copy.seat_changes.size() != frame.seat_changes.size() ||
+      copy.inputs.size() != frame.inputs.size()) {
+    return make_error(StatusCode::kDataLoss, "tick {}: a change or an input does not fit its seat",
+                      frame.tick);
+  }
+  return {};
+}
+
 Status Match::simulate_frame(const Frame& frame) {
   return run_step([&]() -> Status {
-    MatchState& state = parts_->state;
     Simulation& simulation = parts_->simulation;
-    TICKWIRE_RETURN_IF_ERROR(validate_order(frame));
-    TICKWIRE_RETURN_IF_ERROR(prepare_game(/*requires_equal_bytes=*/true));
-    simulation.begin_tick(frame, false);
-    for (const SeatChange& change : frame.seat_changes) {
-      if (!simulation.apply_seat_change(change)) {
-        return make_error(StatusCode::kDataLoss, "tick {}: a change does not fit seat {}",
-                          frame.tick, change.player);
-      }
-    }
-    TICKWIRE_RETURN_IF_ERROR(simulation.complete_tick(frame));
-    const Frame& outputs = simulation.get_outputs();
-    if (frame.kind != FrameKind::kInput) {
-      state.private_state.set_bytes(simulation.save_game());
-    }
-    TICKWIRE_RETURN_IF_ERROR(MatchState::verify_hash(
-        frame, frame.kind == FrameKind::kInput ? simulation.hash_input_tick()
-                                               : state.compute_state_frame_hash(outputs)));
-    // The events of a version 1 frame lack the members of groups.
-    state.append_events(outputs);
-    state.commit_tick(frame);
+    TICKWIRE_RETURN_IF_ERROR(repeat_frame(frame, [&](Frame& copy) {
+      TICKWIRE_RETURN_IF_ERROR(prepare_game(/*requires_equal_bytes=*/true));
+      return simulation.run_tick(copy, /*is_primary=*/false);
+    }));
+    TICKWIRE_RETURN_IF_ERROR(commit_simulated_frame(
+        frame, simulation.get_outputs(),
+        needs_saved_state(frame) ? simulation.save_game() : empty_saved_state));
     simulation.finish_tick();
     return {};
   });
+}
+
+Status Match::simulate_frame(const Frame& frame, TickOutputs& outputs) {
+  return run_step([&]() -> Status {
+    TICKWIRE_RETURN_IF_ERROR(repeat_frame(
+        frame, [&](Frame& copy) { return parts_->codec.apply_outputs(copy, outputs); }));
+    outputs.frame.tick = frame.tick;
+    outputs.frame.term = frame.term;
+    return commit_simulated_frame(frame, outputs.frame, outputs.saved_state);
+  });
+}
+
+Status Match::commit_simulated_frame(const Frame& frame, const Frame& outputs, Bytes& saved_state) {
+  MatchState& state = parts_->state;
+  if (frame.kind != FrameKind::kInput) {
+    state.private_state.set_bytes(saved_state);
+  }
+  TICKWIRE_RETURN_IF_ERROR(MatchState::verify_hash(
+      frame, frame.kind == FrameKind::kInput ? state.hash_input_tick(outputs, saved_state)
+                                             : state.compute_state_frame_hash(outputs)));
+  // The events of a version 1 frame lack the members of groups.
+  state.append_events(outputs);
+  state.commit_tick(frame);
+  return {};
 }
 
 Status Match::recover_frame(const Frame& frame) {
@@ -316,25 +365,27 @@ Status Match::prepare_game(bool requires_equal_bytes) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the game instance is outdated at tick {}, and was not replaced", get_tick());
   }
-  if (!is_game_unused()) {
-    return {};
+  return is_game_unused() ? simulation.restore_game(requires_equal_bytes) : Status();
+}
+
+void Match::set_error(Status error) {
+  if (error_.is_ok()) {
+    error_ = std::move(error);
   }
-  std::unique_ptr<Game> game = simulation.detach_game();
-  Status status = restore_game_instance(*game, get_world(), parts_->state.private_state.get_bytes(),
-                                        requires_equal_bytes);
-  simulation.attach_game(std::move(game));
-  return status;
 }
 
-DetachedGame Match::detach_game() {
-  check(is_game_unused() && can_replace_game(), "detach_game requires an unused game");
-  return {parts_->simulation.detach_game(), get_world(), parts_->state.private_state.get_bytes()};
+bool Match::has_saved_state() const { return error_.is_ok() && parts_->state.has_saved_state; }
+
+void Match::set_saved_state(ByteSpan saved_state) {
+  parts_->state.private_state.set_bytes(saved_state);
+  parts_->state.has_saved_state = true;
 }
 
-void Match::attach_game(std::unique_ptr<Game> game, Status status) {
-  parts_->simulation.attach_game(std::move(game));
-  error_ = std::move(status);
+Bytes Match::save_state_section() const {
+  return parts_->state.save_section(get_private_bytes()).join_parts();
 }
+
+void Match::set_game_traits(MatchSetup setup) { parts_->simulation.replace_game(std::move(setup)); }
 
 bool Match::is_game_outdated() const {
   return parts_->simulation.get_game_status() == GameStatus::kOutdated;
@@ -357,7 +408,12 @@ bool Match::is_deterministic() const { return parts_->simulation.get_setup().is_
 // different bytes for the same state.
 ByteSpan Match::get_private_bytes() const {
   const MatchState& state = parts_->state;
-  return state.has_private_state ? state.private_state.get_bytes() : parts_->simulation.save_game();
+  if (state.has_saved_state) {
+    return state.private_state.get_bytes();
+  }
+  check(parts_->simulation.get_setup().game != nullptr,
+        "the match lacks the saved state of its tick");
+  return parts_->simulation.save_game();
 }
 
 Result<CheckpointContent> Match::capture_checkpoint(EventSequence first_event) const {
@@ -382,16 +438,6 @@ Result<Bytes> Match::save_private_state() const {
     const ByteSpan bytes = get_private_bytes();
     return Bytes(bytes.begin(), bytes.end());
   });
-}
-
-Status Match::call_game_code(const std::function<void()>& function) const {
-  set_executing_match(this);
-  Status status = catch_game_exception([&] {
-    function();
-    return Status();
-  });
-  set_executing_match(nullptr);
-  return status;
 }
 
 const std::map<TypeId, std::size_t>& Match::get_capacities() const {
@@ -441,29 +487,6 @@ const std::optional<MatchAbort>& Match::get_abort() const { return parts_->state
 void Match::set_abort(std::optional<MatchAbort> abort) { parts_->state.abort = std::move(abort); }
 
 const std::string& Match::get_result() const { return parts_->state.header.result; }
-
-bool Match::is_executing() const { return executing_match == this; }
-
-bool Match::is_executing_on_this_thread() { return executing_match != nullptr; }
-
-PlayerIndex Match::get_executing_player() const {
-  return parts_->simulation.get_executing_player();
-}
-
-// A signal handler that sends notices must not interrupt an observer that sends them too.
-void Match::set_execution_observer(std::function<void()> observer) {
-  if (!observer) {
-    parts_->simulation.set_execution_observer({});
-    return;
-  }
-  parts_->simulation.set_execution_observer([this, notify = std::move(observer)] {
-    set_executing_match(nullptr);
-    notify();
-    set_executing_match(this);
-  });
-}
-
-void Match::set_crash_hook(CrashHook hook) { parts_->simulation.set_crash_hook(std::move(hook)); }
 
 void Match::set_log_handler(GameLogHandler handler) {
   parts_->simulation.set_log_handler(std::move(handler));

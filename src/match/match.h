@@ -5,15 +5,17 @@
 
 #include "match/checkpoint.h"
 #include "match/command_table.h"
-#include "match/fault_injection.h"
 #include "match/frame.h"
 #include "match/game_log.h"
-#include "match/game_restore.h"
+#include "match/game_protocol.h"
 #include "match/match_setup.h"
 #include "match/seat_table.h"
 
 namespace tickwire {
 
+// A worker's match has no game, and takes the TickOutputs of a game process. A replay or a test
+// passes a game, which the steps then call.
+//
 // Performs no I/O and reads no clock. Not thread-safe. After any error from a step, the state is
 // incomplete: further steps return that error until `recover_frame` has reached a full state, and
 // `get_tick` stays at the last good tick.
@@ -30,6 +32,9 @@ class Match {
   // These two call create_match_setup, which may take seconds.
   static Result<std::unique_ptr<Match>> create(const GameDefinition& game, const MatchSpec& spec);
   static Result<std::unique_ptr<Match>> load(const GameDefinition& game, ByteSpan checkpoint);
+  // Creates a match without a game, from the outputs of Game::start in another process.
+  static Result<std::unique_ptr<Match>> create(const GameDefinition& game, MatchSpec spec,
+                                               MatchSetup setup, TickOutputs& outputs);
   ~Match();
 
   // The primary's step. Requires `frame.tick == get_tick() + 1` and a match that is not over.
@@ -39,9 +44,7 @@ class Match {
   // sequence is not its seat's next. `is_primary` is the value of TickContext::is_primary.
   // `frame.kind` selects the outputs. It is lowered if a state frame would exceed a limit and the
   // game is deterministic, or if the full state is too large.
-  // `handle_step_end` is called between the simulation and the encoding of the outputs.
-  Status produce_frame(Frame& frame, bool is_primary = true,
-                       const std::function<void()>& handle_step_end = {});
+  Status produce_frame(Frame& frame, bool is_primary = true);
   // The step of a standby or a replay: simulates an input frame, and applies a state frame without
   // the game. Returns kDataLoss if the frame does not follow this state or the outputs differ,
   // which means that the replica has diverged; kInternal if the game throws.
@@ -56,14 +59,30 @@ class Match {
   // up to a FrameKind::kFullState. The match is then at that tick, with an outdated game.
   Status recover_frame(const Frame& frame);
 
+  // The steps for a game in another process. Pass a new frame to `prepare_frame` before the game
+  // gets it. The last two then act as their namesakes, and return kInternal if `outputs` are
+  // invalid. They overwrite `outputs.saved_state`.
+  void prepare_frame(Frame& frame) const;
+  [[nodiscard]] bool needs_saved_state(const Frame& frame) const;
+  // `handle_step_end` is called between the update of the state and the encoding of the outputs.
+  Status produce_frame(Frame& frame, TickOutputs& outputs,
+                       const std::function<void()>& handle_step_end = {});
+  Status simulate_frame(const Frame& frame, TickOutputs& outputs);
+  // Returns kDataLoss unless `frame` follows the last tick.
+  [[nodiscard]] Status validate_order(const Frame& frame) const;
+  // Makes the next step fail with `error`, unless one has failed already.
+  void set_error(Status error);
+  // True if the match has the output of Game::save for its tick. Without a game, a checkpoint and
+  // `save_state_section` require that.
+  [[nodiscard]] bool has_saved_state() const;
+  void set_saved_state(ByteSpan saved_state);
+  [[nodiscard]] Bytes save_state_section() const;
+  // Takes the relevance rule and the determinism of `setup`, which has no game.
+  void set_game_traits(MatchSetup setup);
+
   // Calls Game::restore if the game is unused. The steps that simulate do that themselves. If
   // `requires_equal_bytes`, returns kDataLoss unless Game::save then writes the restored bytes.
   Status restore_game(bool requires_equal_bytes);
-  // The same in two parts, for restore_game_instance on another thread. The first requires an
-  // unused game, which counts as outdated until the second. That requires that the tick has not
-  // changed. If `status` is an error, `game` may be null, and the next step fails with it.
-  DetachedGame detach_game();
-  void attach_game(std::unique_ptr<Game> game, Status status);
   // True if the game has run and the match has since advanced without it. No tick can then be
   // simulated before `replace_game`.
   [[nodiscard]] bool is_game_outdated() const;
@@ -109,25 +128,11 @@ class Match {
   void set_abort(std::optional<MatchAbort> abort);
   // True while steps return the error of an earlier one.
   [[nodiscard]] bool has_failed() const { return !error_.is_ok(); }
+  [[nodiscard]] const Status& get_error() const { return error_; }
   [[nodiscard]] const std::string& get_result() const;
   // Returns the output of Game::save, for diagnostics.
   [[nodiscard]] Result<Bytes> save_private_state() const;
 
-  // Runs game code outside a step, such as the relevance rule. Returns its exception as kInternal,
-  // and `is_executing` attributes its crash to this match.
-  Status call_game_code(const std::function<void()>& function) const;
-
-  // These three are safe in a signal handler on the thread that steps the match.
-  [[nodiscard]] bool is_executing() const;
-  [[nodiscard]] static bool is_executing_on_this_thread();  // Any match.
-  // The player whose join, input or command the game is handling, or kNoPlayer.
-  [[nodiscard]] PlayerIndex get_executing_player() const;
-
-  // A step calls `observer` before the game handles an input or a command, and before it runs
-  // other code after one. `is_executing` is false meanwhile. An empty function removes it.
-  void set_execution_observer(std::function<void()> observer);
-  // Only for MatchSpec::allows_fault_injection.
-  void set_crash_hook(CrashHook hook);
   // `handler` receives the messages of TickContext::log, first those of Game::start.
   void set_log_handler(GameLogHandler handler);
 
@@ -142,8 +147,15 @@ class Match {
   template <class Step>
   Status run_step(Step step);
   Status prepare_game(bool requires_equal_bytes);
-  [[nodiscard]] Status validate_order(const Frame& frame) const;
-  Status record_outputs(Frame& frame);
+  // These three commit a tick whose world is sealed. They overwrite `saved_state`.
+  Status commit_start(const Frame& outputs, Bytes& saved_state);
+  Status commit_produced_frame(Frame& frame, const Frame& outputs,
+                               const ViewerMask& read_round_trips, Bytes& saved_state);
+  Status commit_simulated_frame(const Frame& frame, const Frame& outputs, Bytes& saved_state);
+  Status record_state(Frame& frame, Bytes& saved_state);
+  // Runs `step` on a copy of `frame`, and returns kDataLoss if it removes a part of that.
+  template <class Step>
+  Status repeat_frame(const Frame& frame, Step step);
   void commit_abort_frame(const Frame& frame);
   [[nodiscard]] ByteSpan get_private_bytes() const;
 

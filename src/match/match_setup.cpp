@@ -28,6 +28,24 @@ Status validate_match_build(const MatchSpec& spec, const GameDefinition& game) {
   return {};
 }
 
+Result<std::shared_ptr<const WorldLayout>> create_match_layout(
+    const GameDefinition& game, const MatchSpec& spec,
+    const std::map<TypeId, std::size_t>& overrides) {
+  std::vector<std::size_t> capacities;
+  for (const TypeInfo& type : game.schema->get_types()) {
+    capacities.push_back(type.options.capacity);
+  }
+  for (const auto& [type, capacity] : overrides) {
+    if (type.index >= capacities.size()) {
+      return make_error(StatusCode::kInternal,
+                        "MatchSetup::capacities names the undeclared type {}", type.index);
+    }
+    capacities[type.index] = capacity;
+  }
+  return WorldLayout::create(game.schema, capacities,
+                             spec.player_capacity + spec.spectator_capacity);
+}
+
 Result<MatchSetup> create_match_setup(const GameDefinition& game, const MatchSpec& spec) {
   TICKWIRE_RETURN_IF_ERROR(validate_match_spec(spec, game));
   TICKWIRE_RETURN_IF_ERROR(validate_match_build(spec, game));

@@ -6,6 +6,13 @@
 #include "world/world_access.h"
 
 namespace tickwire {
+namespace {
+
+// Private state up to this size is hashed every tick, and larger state proportionally less often,
+// but at least once a second.
+constexpr std::size_t kPrivateHashBytesPerTick = 8192;
+
+}  // namespace
 
 MatchState::MatchState(MatchSpec spec, const std::shared_ptr<const WorldLayout>& layout)
     : header{.spec = std::move(spec), .schema_hash = layout->schema->compute_hash()},
@@ -52,7 +59,7 @@ Status MatchState::load_section(ByteSpan section, Tick tick) {
   }
   random = Random(random_state);
   private_state.set_bytes(private_bytes);
-  has_private_state = true;
+  has_private_state = has_saved_state = true;
   return {};
 }
 
@@ -79,6 +86,19 @@ std::uint64_t MatchState::compute_state_frame_hash(const Frame& frame) const {
   return compute_hash(frame, hash_input);
 }
 
+std::uint64_t MatchState::hash_input_tick(const Frame& frame, Bytes& saved_state) {
+  has_saved_state = is_private_hash_due(world.get_tick());
+  if (has_saved_state) {
+    private_state.set_bytes(saved_state);
+    next_private_hash_tick =
+        world.get_tick() + std::min(1 + saved_state.size() / kPrivateHashBytesPerTick,
+                                    static_cast<std::size_t>(header.spec.tick_rate));
+  } else {
+    saved_state.clear();
+  }
+  return compute_hash(frame, saved_state);
+}
+
 Status MatchState::verify_hash(const Frame& frame, std::uint64_t state_hash) {
   if (state_hash != frame.state_hash) {
     return make_error(StatusCode::kDataLoss,
@@ -86,6 +106,11 @@ Status MatchState::verify_hash(const Frame& frame, std::uint64_t state_hash) {
                       frame.tick, state_hash, frame.state_hash);
   }
   return {};
+}
+
+void MatchState::remove_unseated_inputs(Frame& frame) const {
+  std::erase_if(frame.inputs,
+                [&](const FrameInput& entry) { return !seats.is_occupied(entry.player); });
 }
 
 void MatchState::append_events(const Frame& frame) {
@@ -109,6 +134,7 @@ void MatchState::commit_tick(const Frame& frame) {
   has_diverged = frame.has_diverged;
   has_private_state = frame.kind != FrameKind::kInput;
   if (has_private_state) {
+    has_saved_state = true;
     next_private_hash_tick = 0;
   }
 }

@@ -25,9 +25,15 @@ struct MatchState {
   [[nodiscard]] std::uint64_t compute_hash(const Frame& frame, Bytes& hash_input) const;
   // The same for a state frame, whose hash covers `private_state`.
   [[nodiscard]] std::uint64_t compute_state_frame_hash(const Frame& frame) const;
+  // True if the hash of `tick` as an input frame covers the output of Game::save.
+  [[nodiscard]] bool is_private_hash_due(Tick tick) const { return tick >= next_private_hash_tick; }
+  // Returns the state hash of the sealed tick as an input frame. `saved_state` is the output of
+  // Game::save if `is_private_hash_due`, and is overwritten.
+  std::uint64_t hash_input_tick(const Frame& frame, Bytes& saved_state);
   // Returns kDataLoss unless `state_hash` is that of `frame`.
   [[nodiscard]] static Status verify_hash(const Frame& frame, std::uint64_t state_hash);
 
+  void remove_unseated_inputs(Frame& frame) const;
   void append_events(const Frame& frame);
   // Makes the tick of `frame` the match's last. A tick that failed or diverged is never committed.
   void commit_tick(const Frame& frame);
@@ -46,6 +52,8 @@ struct MatchState {
   bool has_diverged = false;
   // True after a state frame or a checkpoint. After an input frame, only the game has that state.
   bool has_private_state = false;
+  // True if `private_state` is of the last tick, as it also is after some input frames.
+  bool has_saved_state = false;
   PrivateState private_state;
   EventTerms event_terms;
   std::optional<MatchAbort> abort;

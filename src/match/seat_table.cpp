@@ -58,6 +58,16 @@ std::optional<PlayerIndex> SeatTable::find_player(std::string_view player_id) co
   return static_cast<PlayerIndex>(seat - seats_.begin());
 }
 
+ViewerMask SeatTable::select_occupied_seats(Tick tick) const {
+  ViewerMask viewers{};
+  for (std::size_t index = 0; index < seats_.size(); ++index) {
+    if (seats_[index].state != SeatState::kFree && seats_[index].session_tick <= tick) {
+      add_viewer(viewers, index);
+    }
+  }
+  return viewers;
+}
+
 std::size_t SeatTable::count_players() const {
   return count_occupied(get_seats().first(player_capacity_));
 }

@@ -59,6 +59,8 @@ class SeatTable {
   // Returns the occupied seat of `player_id`.
   [[nodiscard]] std::optional<PlayerIndex> find_player(std::string_view player_id) const;
   // These count occupied seats.
+  // Returns the occupied seats whose session had started by `tick`.
+  [[nodiscard]] ViewerMask select_occupied_seats(Tick tick) const;
   [[nodiscard]] std::size_t count_players() const;
   [[nodiscard]] std::size_t count_spectators() const;
   // True if a join or rejoin has presented the token. A record outlives the token's expiry.

@@ -3,17 +3,13 @@
 #include <algorithm>
 
 #include "common/error.h"
-#include "match/state_frame.h"
+#include "match/game_restore.h"
 #include "world/spawn_keys.h"
 #include "world/world_access.h"
 #include "world/wrapped_fields.h"
 
 namespace tickwire {
 namespace {
-
-// Private state up to this size is hashed every tick, and larger state proportionally less often,
-// but at least once a second.
-constexpr std::size_t kPrivateHashBytesPerTick = 8192;
 
 // For the output of Game::save. All matches of a thread share it, so it stays in the cache.
 thread_local Bytes saved_bytes;
@@ -22,7 +18,7 @@ ViewerMask select_group_members(const World& world, GroupId group) {
   ViewerMask members{};
   for (std::size_t viewer = 0; viewer < world.get_layout().viewer_capacity; ++viewer) {
     if (group != kNoGroup && world.get_viewer(static_cast<PlayerIndex>(viewer)).group == group) {
-      members[viewer / 8] |= static_cast<std::uint8_t>(1U << (viewer % 8));
+      add_viewer(members, viewer);
     }
   }
   return members;
@@ -47,35 +43,26 @@ Status Simulation::start_game() {
     record_error("the game called finish in Game::start");
   }
   TICKWIRE_RETURN_IF_ERROR(error_);
-  if (!setup_.is_deterministic) {
-    TICKWIRE_RETURN_IF_ERROR(validate_saved_size(save_game().size(), 0));
-  }
   state_.seal_world();
-  outputs_.state_hash = hash_input_tick();
-  state_.append_events(outputs_);
-  state_.commit_tick(outputs_);
+  outputs_.state_change.random_state = state_.random.get_state();
   game_status_ = GameStatus::kCurrent;
   return {};
 }
 
-std::unique_ptr<Game> Simulation::detach_game() {
-  game_status_ = GameStatus::kOutdated;
-  return std::move(setup_.game);
-}
-
-void Simulation::attach_game(std::unique_ptr<Game> game) {
+Status Simulation::restore_game(bool requires_equal_bytes) {
   game_status_ = GameStatus::kCurrent;
-  setup_.game = std::move(game);
+  return restore_game_instance(*setup_.game, state_.world, state_.private_state.get_bytes(),
+                               requires_equal_bytes);
 }
 
-ByteSpan Simulation::save_game() const {
+Bytes& Simulation::save_game() const {
   saved_bytes.clear();
   setup_.game->save(saved_bytes);
   return saved_bytes;
 }
 
 MatchSetup Simulation::replace_game(MatchSetup setup) {
-  game_status_ = GameStatus::kUnused;
+  game_status_ = setup.game ? GameStatus::kUnused : GameStatus::kOutdated;
   return std::exchange(setup_, std::move(setup));
 }
 
@@ -85,6 +72,15 @@ void Simulation::set_outdated() {
   }
 }
 
+Status Simulation::run_tick(Frame& frame, bool is_primary) {
+  begin_tick(frame, is_primary);
+  for (auto change = frame.seat_changes.begin(); change != frame.seat_changes.end();) {
+    change = apply_seat_change(*change) ? change + 1 : frame.seat_changes.erase(change);
+  }
+  state_.remove_unseated_inputs(frame);
+  return complete_tick(frame);
+}
+
 void Simulation::begin_tick(const Frame& frame, bool is_primary) {
   game_status_ = GameStatus::kOutdated;
   WorldAccess::set_tick(state_.world, frame.tick);
@@ -92,10 +88,10 @@ void Simulation::begin_tick(const Frame& frame, bool is_primary) {
   is_in_backend_command_ = false;
   is_primary_ = is_primary;
   round_trips_ = frame.round_trips;
-  is_round_trip_read_.reset();
+  read_round_trips_ = {};
   inputs_with_entered_objects_.clear();
   outputs_.reset(frame.tick, frame.term);
-  outputs_.first_event = state_.events.get_next_sequence();
+  outputs_.first_event = frame.first_event;
   kicked_players_.clear();
   error_ = {};
 }
@@ -107,13 +103,6 @@ bool Simulation::apply_seat_change(const SeatChange& change) {
   }
   outputs_.state_change.prior_event_counts.push_back(event_count);
   return true;
-}
-
-void Simulation::announce_executing_player(PlayerIndex player) {
-  set_executing_player(player);
-  if (execution_observer_) {
-    execution_observer_();
-  }
 }
 
 bool Simulation::change_seat(const SeatChange& change) {
@@ -164,7 +153,6 @@ Status Simulation::complete_tick(const Frame& frame) {
   }
   run_inputs(frame.inputs);
   TICKWIRE_RETURN_IF_ERROR(error_);
-  announce_executing_player(kNoPlayer);
   setup_.game->step(*this);
   // After `step`, so that the result includes the inputs and events of the last tick.
   if (frame.has_end_request && !outputs_.is_last) {
@@ -180,29 +168,14 @@ Status Simulation::complete_tick(const Frame& frame) {
   verify_world();
   TICKWIRE_RETURN_IF_ERROR(error_);
   outputs_.is_last |= frame.has_end_request;
+  outputs_.state_change.random_state = state_.random.get_state();
   state_.seal_world();
   return {};
-}
-
-std::uint64_t Simulation::hash_input_tick() {
-  saved_bytes.clear();
-  if (state_.world.get_tick() >= state_.next_private_hash_tick) {
-    state_.next_private_hash_tick =
-        state_.world.get_tick() + std::min(1 + save_game().size() / kPrivateHashBytesPerTick,
-                                           static_cast<std::size_t>(state_.header.spec.tick_rate));
-  }
-  return state_.compute_hash(outputs_, saved_bytes);
 }
 
 void Simulation::finish_tick() {
   game_status_ = GameStatus::kCurrent;
   log_.finish_tick(outputs_.tick, outputs_.is_last);
-}
-
-void Simulation::remove_unread_round_trips(Frame& frame) const {
-  std::erase_if(frame.round_trips, [&](const FrameRoundTrip& entry) {
-    return !is_round_trip_read_.test(entry.player);
-  });
 }
 
 void Simulation::run_backend_command(std::string_view command) {
@@ -227,7 +200,6 @@ void Simulation::run_inputs(std::span<const FrameInput> inputs) {
     }
     if (!has_input && player < player_capacity &&
         state_.seats.get_seat(player).state == SeatState::kConnected) {
-      announce_executing_player(kNoPlayer);
       setup_.game->handle_missing_input(*this, player);
     }
   }
@@ -244,7 +216,7 @@ void Simulation::run_input(const FrameInput& entry) {
     return;
   }
   state_.seats.advance_input_sequence(entry.player);
-  announce_executing_player(entry.player);
+  set_executing_player(entry.player);
   if (!entry.command) {
     if (!state_.seats.is_spectator(entry.player)) {
       InputContext context{
@@ -278,7 +250,7 @@ std::optional<std::chrono::milliseconds> Simulation::get_round_trip_time(PlayerI
   if (entry == round_trips_.end() || entry->player != player) {
     return std::nullopt;
   }
-  is_round_trip_read_.set(player);
+  add_viewer(read_round_trips_, player);
   return std::chrono::milliseconds(entry->milliseconds);
 }
 

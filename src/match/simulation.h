@@ -2,7 +2,6 @@
 #pragma once
 
 #include <atomic>
-#include <bitset>
 #include <memory>
 #include <vector>
 
@@ -18,51 +17,43 @@ enum class GameStatus : std::uint8_t {
   kOutdated,  // The match has advanced without it, or there is no instance yet.
 };
 
-// Functions that call the game pass its exceptions on. One tick is: begin_tick, apply_seat_change
-// for each change, complete_tick, hash_input_tick or save_game, and finish_tick.
+// Functions that call the game pass its exceptions on. One tick is: run_tick, optionally save_game,
+// and finish_tick. It changes the world, the seats, the random state and the rewind history.
 class Simulation final : public TickContext {
  public:
   // `state` must outlive the simulation.
   Simulation(MatchState& state, MatchSetup setup);
 
-  // Both require GameStatus::kUnused. The first commits tick 0, and the second leaves the game
-  // outdated until `attach_game`.
+  // Both require GameStatus::kUnused. The first produces the outputs of tick 0. The second calls
+  // restore_game_instance with the world and the private state.
   Status start_game();
-  std::unique_ptr<Game> detach_game();
-  // `game` has been restored to the match's tick.
-  void attach_game(std::unique_ptr<Game> game);
-  // Returns the output of Game::save, which is valid until this thread calls it again.
-  [[nodiscard]] ByteSpan save_game() const;
+  Status restore_game(bool requires_equal_bytes);
+  // Returns the output of Game::save, in a buffer that this thread's next call overwrites.
+  [[nodiscard]] Bytes& save_game() const;
   // Returns the previous instance.
   MatchSetup replace_game(MatchSetup setup);
   // Call when the state has advanced without the game.
   void set_outdated();
 
-  // `frame.round_trips` must stay unchanged until `complete_tick` has returned.
-  void begin_tick(const Frame& frame, bool is_primary);
-  // Returns false, and does nothing, if `change` does not fit its seat.
-  bool apply_seat_change(const SeatChange& change);
-  // Runs the frame's commands and inputs and the game's step, and seals the world.
-  Status complete_tick(const Frame& frame);
-  // Returns the state hash of the completed tick as an input frame.
-  std::uint64_t hash_input_tick();
+  // Runs the seat changes, commands and inputs of `frame` and the game's step, and seals the world.
+  // Removes from `frame` the changes that do not fit their seat, and the inputs of free seats.
+  Status run_tick(Frame& frame, bool is_primary);
   // Call when the tick has been committed.
   void finish_tick();
-  // Has the events, the end, the result, the replies, the kicks and the prior event counts of the
-  // tick.
+  // These two are the members of TickOutputs.
   [[nodiscard]] const Frame& get_outputs() const { return outputs_; }
-  // Removes the round trips that the game has not read since `begin_tick`.
-  void remove_unread_round_trips(Frame& frame) const;
+  [[nodiscard]] const ViewerMask& get_read_round_trips() const { return read_round_trips_; }
 
   [[nodiscard]] const MatchSetup& get_setup() const { return setup_; }
   [[nodiscard]] GameStatus get_game_status() const { return game_status_; }
-  [[nodiscard]] PlayerIndex get_executing_player() const { return executing_player_; }
-  [[nodiscard]] const CrashHook& get_crash_hook() const { return crash_hook_; }
-  void set_crash_hook(CrashHook hook) { crash_hook_ = std::move(hook); }
-  // See Match::set_execution_observer.
-  void set_execution_observer(std::function<void()> observer) {
-    execution_observer_ = std::move(observer);
+  // The player whose join, input or command the game is handling, or kNoPlayer.
+  [[nodiscard]] PlayerIndex get_executing_player() const { return *executing_player_; }
+  // Keeps that player in `location`, which must outlive the simulation.
+  void publish_executing_player(std::atomic<PlayerIndex>& location) {
+    executing_player_ = &location;
   }
+  [[nodiscard]] const FaultHook& get_fault_hook() const { return fault_hook_; }
+  void set_fault_hook(FaultHook hook) { fault_hook_ = std::move(hook); }
   void set_log_handler(GameLogHandler handler) { log_.set_handler(std::move(handler)); }
 
   // Unlike `emit_event`, this validates nothing.
@@ -88,10 +79,12 @@ class Simulation final : public TickContext {
 
  private:
   void set_executing_player(PlayerIndex player) {
-    executing_player_.store(player, std::memory_order_relaxed);
+    executing_player_->store(player, std::memory_order_relaxed);
   }
-  // Sets the executing player, and calls the observer.
-  void announce_executing_player(PlayerIndex player);
+  void begin_tick(const Frame& frame, bool is_primary);
+  // Returns false, and does nothing, if `change` does not fit its seat.
+  bool apply_seat_change(const SeatChange& change);
+  Status complete_tick(const Frame& frame);
   bool change_seat(const SeatChange& change);
   void run_backend_command(std::string_view command);
   void run_inputs(std::span<const FrameInput> inputs);
@@ -110,14 +103,14 @@ class Simulation final : public TickContext {
   bool is_in_backend_command_ = false;
   bool is_primary_ = true;  // Game::start runs on the first primary.
   std::span<const FrameRoundTrip> round_trips_;
-  std::bitset<kMaxPlayerCount + kMaxSpectatorCount> is_round_trip_read_;  // By player.
+  ViewerMask read_round_trips_{};
   std::vector<const FrameInput*> inputs_with_entered_objects_;
   Frame outputs_;
   std::vector<PlayerIndex> kicked_players_;
   Status error_;
-  std::atomic<PlayerIndex> executing_player_ = kNoPlayer;
-  CrashHook crash_hook_;
-  std::function<void()> execution_observer_;
+  std::atomic<PlayerIndex> unpublished_player_ = kNoPlayer;
+  std::atomic<PlayerIndex>* executing_player_ = &unpublished_player_;
+  FaultHook fault_hook_;
 };
 
 }  // namespace tickwire

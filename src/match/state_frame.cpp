@@ -2,6 +2,7 @@
 
 #include "common/error.h"
 #include "match/compression.h"
+#include "match/fault_injection.h"
 #include "match/world_delta.h"
 #include "world/world_access.h"
 
@@ -89,6 +90,11 @@ bool StateFrameCodec::apply_seat_changes(const Frame& frame) {
       return false;
     }
   }
+  return apply_inputs_and_kicks(frame, change);
+}
+
+bool StateFrameCodec::apply_inputs_and_kicks(const Frame& frame, const StateChange& change) {
+  SeatTable& seats = state_.seats;
   for (const FrameInput& entry : frame.inputs) {
     if (!seats.is_occupied(entry.player) ||
         seats.get_seat(entry.player).next_input_sequence != entry.sequence) {
@@ -99,6 +105,46 @@ bool StateFrameCodec::apply_seat_changes(const Frame& frame) {
   return std::ranges::all_of(change.kicked_players, [&](PlayerIndex player) {
     return seats.apply_change(make_kick(player), {frame.term, frame.tick}, frame.first_event);
   });
+}
+
+Status StateFrameCodec::apply_outputs(Frame& frame, const TickOutputs& outputs) {
+  const StateChange& change = outputs.frame.state_change;
+  const std::vector<std::uint32_t>& counts = change.prior_event_counts;
+  const auto is_event_valid = [&](const FrameEvent& event) {
+    return event.type.index < state_.world.get_schema().get_event_names().size() ||
+           (event.type.index == kInjectedEventType.index &&
+            state_.header.spec.allows_fault_injection);
+  };
+  if (!std::ranges::all_of(outputs.frame.events, is_event_valid) ||
+      !std::ranges::is_sorted(counts) ||
+      (!counts.empty() && counts.back() > outputs.frame.events.size())) {
+    return make_invalid_response_error("event list");
+  }
+  if (outputs.frame.command_receipts.size() != frame.backend_commands.size() ||
+      (frame.has_end_request && !outputs.frame.is_last)) {
+    return make_invalid_response_error("response to the backend");
+  }
+  std::vector<SeatChange>& changes = frame.seat_changes;
+  for (std::size_t index = 0; index < changes.size();) {
+    if (state_.seats.apply_change(
+            changes[index], {frame.term, frame.tick},
+            frame.first_event + (index < counts.size() ? counts[index] : 0))) {
+      ++index;
+    } else {
+      changes.erase(changes.begin() + static_cast<std::ptrdiff_t>(index));
+    }
+  }
+  state_.remove_unseated_inputs(frame);
+  if (counts.size() != changes.size() || !apply_inputs_and_kicks(frame, change)) {
+    return make_invalid_response_error("list of seat changes");
+  }
+  WorldAccess::set_tick(state_.world, frame.tick);
+  if (!WorldAccess::assign_arrays(state_.world, outputs.world)) {
+    return make_invalid_response_error("World");
+  }
+  state_.random = Random(change.random_state);
+  state_.seal_world();
+  return {};
 }
 
 Status StateFrameCodec::apply_full_state(const Frame& frame) {

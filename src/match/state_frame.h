@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "match/game_protocol.h"
 #include "match/match_state.h"
 #include "snapshot/format/codec_plan.h"
 
@@ -31,9 +32,15 @@ class StateFrameCodec {
   Status apply_change(const Frame& frame);
   Status apply_full_state(const Frame& frame);
 
+  // Advances the seats, the world and the random state by a tick that another process has run, and
+  // seals the world. Removes from `frame` what Simulation::run_tick removes. Returns kInternal if
+  // `outputs` do not fit `frame`, which leaves the state incomplete.
+  Status apply_outputs(Frame& frame, const TickOutputs& outputs);
+
  private:
   const CodecPlan& get_plan();
   [[nodiscard]] bool apply_seat_changes(const Frame& frame);
+  [[nodiscard]] bool apply_inputs_and_kicks(const Frame& frame, const StateChange& change);
   Status commit_verified_tick(const Frame& frame);
 
   MatchState& state_;

@@ -63,9 +63,7 @@ Status Creation::seed_standbys(TimePoint now) {
       spares_.search_spare(nullptr, now);
       return {};
     }
-    // After kUnavailable the router would try another primary, whose spares would crash too.
-    if (status.get_code() == StatusCode::kResourceExhausted ||
-        (state_.crash_budget.is_exhausted() && spares_.size() == 0)) {
+    if (status.get_code() == StatusCode::kResourceExhausted) {
       return status;
     }
     if (spares_.size() == 0) {

@@ -32,7 +32,7 @@ void Follower::send_seed(Bytes seed) { seed_sender_.emplace(std::move(seed), see
 void Follower::update_seeding(TimePoint now) {
   // A diverged replica has no valid state, and its log may have dropped `simulated_tick`.
   if ((phase_ == Phase::kAwaitingSeed || (skips_game_load_ && is_loading_game())) &&
-      state_->has_loaded_game && !state_->is_diverged) {
+      state_->has_loaded_game && !state_->is_diverged && state_->host.request_seed_state()) {
     phase_ = Phase::kSeeding;
     seed_position_ = state_->log.get_position(state_->simulated_tick);
     progress_.held_tick = seed_position_.tick;  // Keeps the later frames in the log.
@@ -119,7 +119,6 @@ void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hi
       .trim_tick = state_->trim_tick,
       .match_time = now + send_delay - state_->start_time + min_round_trip_.value_or(0s) / 2,
       .schedule_version = state_->schedule_version,
-      .crash_count = state_->crash_budget.get_crash_count(),
       .requests_takeover = term_ != 0 && state_->requests_takeover};
   state_->send(endpoint_, message, known_revision_);
   if (is_last && timed_sequence_ == 0) {
@@ -283,9 +282,6 @@ void Follower::handle_ack(const AckMessage& ack, Revision revision, TimePoint no
   progress_.ack_time = now;
   progress_.held_tick = std::max(progress_.held_tick, ack.last_tick);
   progress_.simulated_tick = std::max(progress_.simulated_tick, ack.simulated_tick);
-  if (progress_.health.is_catching_up && !ack.health.is_catching_up && !is_gone()) {
-    state_->crash_budget.record_successful_start();
-  }
   const bool was_diverged = progress_.health.is_diverged;
   progress_.health = ack.health;
   progress_.health.is_diverged |=
@@ -392,7 +388,7 @@ bool Follower::is_responsive_after_pause(TimePoint now) const {
 
 std::string_view Follower::describe_condition() const {
   if (is_gone()) {
-    return liveness_ == PeerLiveness::kCrashed ? "has crashed" : "is gone";
+    return "is gone";
   }
   if (is_silent()) {
     return "is silent";

@@ -50,8 +50,7 @@ class Follower {
   void handle_seed_status(const SeedStatus& status, TimePoint now);
   // Spaces the probes by a failure timeout, which leaves a throttled link to other messages.
   void set_probes_reduced(bool are_reduced) { are_probes_reduced_ = are_reduced; }
-  void set_gone() { liveness_ = std::max(liveness_, PeerLiveness::kTerminated); }
-  void set_crashed() { liveness_ = PeerLiveness::kCrashed; }
+  void set_gone() { liveness_ = PeerLiveness::kTerminated; }
   void set_listing_time(TimePoint time) { listing_time_ = time; }
   void record_takeover_query(TimePoint now) { takeover_query_time_ = now; }
 
@@ -63,11 +62,6 @@ class Follower {
   // True while it loads its game or receives its seed.
   [[nodiscard]] bool is_preparing() const {
     return is_loading_game() || (phase_ == Phase::kSeeding && !is_lost());
-  }
-  // True if, by its last report, its game may still crash in a load or restore.
-  [[nodiscard]] bool is_starting_game() const {
-    return progress_.health.is_catching_up && !progress_.health.is_diverged &&
-           liveness_ != PeerLiveness::kCrashed && load_status_.is_ok();
   }
   // False until its seed is captured. It needs no frame of the log until then.
   [[nodiscard]] bool has_log_position() const { return phase_ >= Phase::kSeeding; }

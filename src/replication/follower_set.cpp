@@ -44,11 +44,6 @@ void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint no
   if (search_state_ != SearchState::kIdle || now < search_start_time_ + backoff) {
     return;
   }
-  state_.crash_budget.remove_expired_suspects(now);
-  if (Status status = check_crash_budget(); !status.is_ok()) {
-    postpone_search(std::move(status), now);
-    return;
-  }
   StandbyRequest request{.retained_workers = {state_.options.endpoint.worker},
                          .is_new_match = state_.revision == 0,
                          .is_urgent = is_urgent};
@@ -107,23 +102,7 @@ void FollowerSet::apply_exclusion(const Exclusion& exclusion, StandbyRequest& re
   }
 }
 
-void FollowerSet::record_worker_exit(WorkerId worker) {
-  for (const Follower& follower : followers_) {
-    if (follower.get_endpoint().worker.id == worker && follower.is_starting_game()) {
-      state_.crash_budget.record_exit(follower.get_id());
-    }
-  }
-  for (const CrashBudget::Suspect& suspect : state_.crash_budget.get_suspects()) {
-    if (suspect.endpoint.worker.id == worker) {
-      state_.crash_budget.record_exit(suspect.endpoint.id);
-    }
-  }
-}
-
 void FollowerSet::search_unused_zone(TimePoint now) {
-  if (!check_crash_budget().is_ok()) {
-    return;
-  }
   StandbyRequest request{.retained_workers = {state_.config.primary.worker},
                          .excluded_workers = {},
                          .accepts_last_resort = false,
@@ -150,39 +129,6 @@ void FollowerSet::search_unused_zone(TimePoint now) {
       set.state_.send(*result, ConfigNotice{.is_removal = true}, kAnyRevision);
     }
   });
-}
-
-Status FollowerSet::check_crash_budget() const {
-  int starting_count = 0;
-  int lost_count = 0;
-  for (const Follower& follower : followers_) {
-    starting_count += follower.is_starting_game() ? 1 : 0;
-    lost_count += follower.is_starting_game() && follower.is_lost() ? 1 : 0;
-  }
-  return state_.crash_budget.check_placement(starting_count, lost_count);
-}
-
-// Any answer from a suspect's worker shows that it has not crashed.
-void FollowerSet::postpone_search(Status reason, TimePoint now) {
-  for (const CrashBudget::Suspect& suspect : state_.crash_budget.get_suspects()) {
-    state_.send(suspect.endpoint, SeedQuery{}, kAnyRevision);
-  }
-  search_status_ = std::move(reason);
-  search_start_time_ = now;
-  search_backoff_ = kMinSearchBackoff;
-}
-
-void FollowerSet::handle_load_crash(ReplicaId id, TimePoint now) {
-  Follower* const follower = find(id);
-  if (!state_.crash_budget.record_crash(id) || follower == nullptr) {
-    return;
-  }
-  follower->set_crashed();
-  const std::string& node = follower->get_endpoint().worker.node;
-  const Status error = make_error(StatusCode::kInternal,
-                                  R"(the game crashed node "{}" in create_match or restore)", node);
-  load_failures_.push_back({node, error, now});
-  state_.load_crash_reports.push_back(error.get_message());
 }
 
 void FollowerSet::handle_search_result(const Result<ReplicaEndpoint>& result, TimePoint now) {
@@ -235,9 +181,6 @@ void FollowerSet::remove_spares(const std::function<bool(const Follower&)>& pred
       return false;
     }
     state_.send(follower.get_endpoint(), ConfigNotice{.is_removal = true}, 0);
-    if (follower.is_starting_game() && follower.get_liveness() >= PeerLiveness::kSilent) {
-      state_.crash_budget.add_suspect(follower.get_endpoint(), now);
-    }
     if (!follower.get_load_status().is_ok()) {
       load_failures_.push_back(
           {follower.get_endpoint().worker.node, follower.get_load_status(), now});

@@ -31,10 +31,6 @@ class FollowerSet {
   // Asks the host for one more spare, unless a search is running or the last one has just failed.
   // The spare will be on another machine than this replica, the fit followers and `other_member`.
   void search_spare(const ReplicaEndpoint* other_member, TimePoint now);
-  // `id` has reported that the game crashed its node in a load or restore.
-  void handle_load_crash(ReplicaId id, TimePoint now);
-  // The process of `worker` has been replaced.
-  void record_worker_exit(WorkerId worker);
   // Asks the host for a spare in a zone that no member is in. This search neither delays that of
   // `search_spare` nor affects its status, and its spare is dismissed if the members have changed.
   void search_unused_zone(TimePoint now);
@@ -54,8 +50,6 @@ class FollowerSet {
   [[nodiscard]] bool is_listed(const Follower& follower) const;
   // True if this replica or a working standby has older events that `follower` has not fetched.
   [[nodiscard]] bool lacks_history(const Follower& follower) const;
-  // Returns an error if the match's CrashBudget allows no further spare now.
-  [[nodiscard]] Status check_crash_budget() const;
   // The error of the last search, if it failed.
   [[nodiscard]] const Status& get_search_status() const { return search_status_; }
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -89,7 +83,6 @@ class FollowerSet {
 
   [[nodiscard]] static Exclusion make_exclusion(const Follower& follower, TimePoint now);
   void apply_exclusion(const Exclusion& exclusion, StandbyRequest& request) const;
-  void postpone_search(Status reason, TimePoint now);
   void handle_search_result(const Result<ReplicaEndpoint>& result, TimePoint now);
 
   ReplicaState& state_;

@@ -34,7 +34,7 @@ bool is_probed(const Follower& follower) {
 // True if clients receive the primary late or not at all, so that a stall costs them little.
 bool is_urgent(HandoverReason reason) {
   return reason == HandoverReason::kClientsUnreachable || reason == HandoverReason::kSlowMachine ||
-         reason == HandoverReason::kOverload;
+         reason == HandoverReason::kOverload || reason == HandoverReason::kGameCrashed;
 }
 
 }  // namespace
@@ -59,6 +59,12 @@ void Handover::update(TimePoint now) {
     }
   }
   updated_tick_ = state_.log.get_last_tick();
+}
+
+void Handover::record_crashes(std::vector<GameCrash> crashes) {
+  crash_tick_ = state_.log.get_last_tick();
+  crashes_ = std::move(crashes);
+  next_attempt_time_ = TimePoint::min();
 }
 
 bool Handover::is_deferrable(HandoverReason reason, TimePoint now) const {
@@ -89,7 +95,10 @@ std::optional<HandoverReason> Handover::update_reason(TimePoint now) {
   if (state_.is_diverged) {
     return HandoverReason::kDiverged;
   }
-  // The first frame carries what only this primary knows, such as an eviction after a crash.
+  if (has_game_crashed()) {
+    return HandoverReason::kGameCrashed;
+  }
+  // The first frame carries the eviction after a crash.
   if (const LogPosition last = state_.log.get_last_position();
       last.tick == inherited_tick_ && !last.is_final) {
     return std::nullopt;
@@ -123,7 +132,7 @@ bool Handover::is_eligible(const Follower& follower, TimePoint now) const {
   const bool is_known_to_clients = follower.get_listing_time() <= now - kClientHandshakeTime;
   return followers_.is_listed(follower) && follower.is_responsive(now) &&
          !follower.get_progress().seal_time && follower.can_lead() && !health.is_catching_up &&
-         (state_.is_diverged ||
+         (state_.is_diverged || has_game_crashed() ||
           ((follower.is_fit() || (probed_since_ && is_probed(follower))) && is_known_to_clients));
 }
 
@@ -200,7 +209,8 @@ void Handover::start(HandoverReason reason, TimePoint now) {
   const ReplicaId successor_id = successor->get_id();
   // On a full link, the queries may pass only once the ticks have stopped.
   if (!(is_deferrable_ ? poll_short_stall(*successor, now)
-                       : poll_quorum(now) || (is_urgent(reason) && has_live_replica_quorum()))) {
+                       : poll_quorum(now) || (is_urgent(reason) && has_live_replica_quorum())) ||
+      state_.is_tick_running) {
     return;
   }
   if (reason == HandoverReason::kSlowMachine) {
@@ -256,6 +266,9 @@ void Handover::propose_when_caught_up(TimePoint now) {
     proposal.standbys.push_back(state_.options.endpoint);
   }
   proposal.min_tick = last_tick;
+  if (has_game_crashed()) {
+    proposal.game_crashes = crashes_;
+  }
   state_.channel.propose(std::move(proposal), now);
 }
 

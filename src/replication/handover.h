@@ -15,6 +15,8 @@ class Handover {
 
   void update(TimePoint now);
   void set_request(const HandoverRequest& request) { request_ = request; }
+  // See Replica::request_crash_handover.
+  void record_crashes(std::vector<GameCrash> crashes);
   [[nodiscard]] std::vector<Successor> list_successors(TimePoint now) const;
 
   // True while this primary must not tick: it waits for its successor, or for the proposal.
@@ -31,6 +33,7 @@ class Handover {
   [[nodiscard]] bool is_optional() const {
     return is_requested_ && request_.reason == HandoverReason::kHighLoad;
   }
+  [[nodiscard]] bool has_game_crashed() const { return crash_tick_ == state_.log.get_last_tick(); }
   [[nodiscard]] bool is_deferrable(HandoverReason reason, TimePoint now) const;
   [[nodiscard]] bool poll_quorum(TimePoint now);
   [[nodiscard]] bool has_live_replica_quorum() const;
@@ -58,6 +61,8 @@ class Handover {
   ReplicaId successor_id_ = 0;                          // Set while the successor catches up.
   HandoverRequest request_{.deadline = TimePoint::min()};
   bool is_requested_ = false;  // `request_` is the only reason for the handover.
+  std::optional<Tick> crash_tick_;
+  std::vector<GameCrash> crashes_;
   TimePoint timeout_time_;
   TimePoint next_attempt_time_ = TimePoint::min();
 };

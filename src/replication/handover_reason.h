@@ -6,8 +6,9 @@
 namespace tickwire {
 
 enum class HandoverReason : std::uint8_t {
-  // The primary detects these four.
+  // The primary detects these five.
   kDiverged,
+  kGameCrashed,
   kLeaving,
   kSlowDisk,
   kClientsUnreachable,
@@ -22,6 +23,8 @@ enum class HandoverReason : std::uint8_t {
   switch (reason) {
     case HandoverReason::kDiverged:
       return "the primary has diverged";
+    case HandoverReason::kGameCrashed:
+      return "the game has crashed";
     case HandoverReason::kLeaving:
       return "the primary is leaving";
     case HandoverReason::kSlowDisk:

@@ -22,6 +22,7 @@ using VoterEndpoint = ReplicaEndpoint;
 
 inline constexpr int kMaxStandbyCount = 2;
 inline constexpr int kMaxVoterCount = 5;
+inline constexpr std::size_t kMaxGameCrashCount = 2;    // One more in a row aborts the match.
 inline constexpr std::size_t kMaxEndReasonBytes = 512;  // A longer reason is truncated.
 
 // kUnresolved is never in a record. The API reports it for a running match without a quorum.
@@ -34,7 +35,6 @@ enum class AbortCause : std::uint8_t {
   kRequested,     // By the backend.
   kGameError,     // The game threw an exception or exceeded a limit.
   kGameCrash,     // The game crashed or hung its primaries.
-  kLoadCrash,     // The game crashed the nodes of new standbys.
   kDivergence,    // No replica can reproduce the frames.
   kReplicasLost,  // The primary and a standby are gone.
   kNoSuccessor,   // The primary is gone, and no standby can continue.
@@ -57,6 +57,15 @@ struct RecordIdentity {
   bool operator==(const RecordIdentity&) const = default;
 };
 
+// A crash of a primary's game after `tick`, its last complete one.
+struct GameCrash {
+  Tick tick = 0;
+  PlayerIndex player = kNoPlayer;  // The frame after `tick` evicts this player.
+
+  TICKWIRE_FIELDS(tick, player)
+  bool operator==(const GameCrash&) const = default;
+};
+
 // Changed by the records of a running match. A final record keeps the voters.
 struct ReplicaConfiguration {
   Term term = 0;
@@ -68,6 +77,7 @@ struct ReplicaConfiguration {
   std::map<VoterId, Revision> first_revisions;  // The revision that first listed each voter.
   // Each earlier revision has a voter with a later record on disk.
   Revision linked_revision = 1;
+  std::vector<GameCrash> game_crashes;  // The latest in a row, as of the last handover for one.
 
   // Both return nullptr if `id` is not listed as such.
   [[nodiscard]] const ReplicaEndpoint* find_standby(ReplicaId id) const;
@@ -111,9 +121,9 @@ struct MatchConfig : RecordIdentity, ReplicaConfiguration, MatchOutcome {
   Bytes extension;               // For the fields of later releases. Voters preserve it.
 
   TICKWIRE_FIELDS(incarnation, build, spec_hash, stated_defaults, standby_count, term, primary,
-                  standbys, witnesses, min_tick, first_revisions, linked_revision, phase,
-                  abort_cause, end_reason, end_time, complete_position, is_abandoned, attempt_id,
-                  extension)
+                  standbys, witnesses, min_tick, first_revisions, linked_revision, game_crashes,
+                  phase, abort_cause, end_reason, end_time, complete_position, is_abandoned,
+                  attempt_id, extension)
   bool operator==(const MatchConfig&) const = default;
 };
 

@@ -36,13 +36,11 @@ struct StreamMessage {
   Tick trim_tick = 0;                  // No replica needs the frames up to this tick from another.
   Duration match_time{};               // Since tick 0, at the expected time of arrival.
   std::uint64_t schedule_version = 0;  // Changes when the time of tick 0 is moved.
-  int crash_count = 0;                 // See CrashBudget.
   // The primary has run the last tick, and gets no acknowledgement for it.
   bool requests_takeover = false;
 
   TICKWIRE_FIELDS(term, sequence, offset, sent_offset, slice, hints, last_tick, replicated_tick,
-                  saved_tick, trim_tick, match_time, schedule_version, crash_count,
-                  requests_takeover)
+                  saved_tick, trim_tick, match_time, schedule_version, requests_takeover)
 };
 
 struct StandbyHealth {
@@ -139,11 +137,10 @@ struct TakeoverReply {
   LogPosition last_position;
   LogOffset offset = 0;
   ByteSpan slice;
-  std::optional<ByteSpan> crash_notice;
   TakeoverBid bid;
 
   TICKWIRE_FIELDS(has_lost_primary, is_sealed, is_diverged, is_game_outdated, first_event,
-                  start_offset, last_position, offset, slice, crash_notice, bid)
+                  start_offset, last_position, offset, slice, bid)
 };
 
 // Carries the envelope's configuration, and is never answered.
@@ -153,39 +150,11 @@ struct ConfigNotice {
   TICKWIRE_FIELDS(is_removal)
 };
 
-struct CrashNotice {
-  ByteSpan notice;
-
-  TICKWIRE_FIELDS(notice)
-};
-
-// From a primary that is alive, but has been inside one tick of this match for long. The tick would
-// probably stall the next primary too, so the standbys wait for its end or for a CrashNotice.
+// From a primary that is alive, but waits for its game. The next primary would probably wait too.
 struct StallNotice {
   Term term = 0;
 
   TICKWIRE_FIELDS(term)
-};
-
-// From a member whose process is crashing. It acknowledges and releases no tick after `last_tick`.
-struct ExitNotice {
-  Tick last_tick = 0;
-
-  TICKWIRE_FIELDS(last_tick)
-};
-
-// From a replica whose game has crashed in a load or restore. Its process answers every message
-// with this until it exits.
-struct LoadCrashNotice {};
-
-// From a primary, before its game runs the next part of `tick`. See ExecutionTrace.
-struct ExecutionNotice {
-  Term term = 0;
-  Tick tick = 0;
-  std::uint64_t sequence = 0;
-  ByteSpan input;  // Opaque. It describes the input that runs next, and is empty for other code.
-
-  TICKWIRE_FIELDS(term, tick, sequence, input)
 };
 
 // From a creator to its standbys: the first record, which is decided once it is registered.
@@ -197,8 +166,7 @@ struct CreationNotice {
 
 using MessageBody =
     std::variant<StreamMessage, AckMessage, SeedChunkMessage, SeedAckMessage, TakeoverQuery,
-                 TakeoverReply, ConfigNotice, CrashNotice, StallNotice, ExitNotice, SeedQuery,
-                 SeedStatus, LoadCrashNotice, ExecutionNotice, CreationNotice>;
+                 TakeoverReply, ConfigNotice, StallNotice, SeedQuery, SeedStatus, CreationNotice>;
 
 struct ReplicaMessage {
   ReplicaId sender = 0;

@@ -104,8 +104,7 @@ bool Primary::has_following_standby() const {
   });
 }
 
-// Its ticks cannot be released in this term, and an input that crashes the game would take both
-// this node and the successor's.
+// Its ticks cannot be released in this term.
 bool Primary::is_fenced_by_seal() const {
   return has_sealed_follower() && !has_following_standby();
 }
@@ -116,7 +115,7 @@ bool Primary::has_sealed_follower() const {
   });
 }
 
-// No standby would get its crash notice, so an input that crashes the game would take two nodes.
+// Its ticks could not be released, and a successor would run them again.
 bool Primary::are_all_followers_unreachable() const {
   return followers_.size() > 0 && std::ranges::all_of(followers_, [](const Follower& follower) {
            return follower.get_liveness() != PeerLiveness::kResponsive ||
@@ -147,16 +146,6 @@ void Primary::propose_finish_if_due(TimePoint now) {
   };
   if (state_.is_diverged && std::ranges::none_of(followers_, may_succeed)) {
     request_abort({AbortCause::kDivergence, "no replica can reproduce the match's frames"});
-  }
-  // A silent standby may still return.
-  if (state_.config.standby_count > 0 && std::ranges::all_of(followers_, &Follower::is_lost) &&
-      !state_.log.get_last_position().is_final &&
-      ((state_.crash_budget.is_exhausted() &&
-        std::ranges::all_of(followers_, &Follower::is_gone)) ||
-       now - state_.release_time >= kUnreachableTimeout)) {
-    if (const Status status = state_.crash_budget.check_confirmed_losses(); !status.is_ok()) {
-      request_abort({AbortCause::kLoadCrash, status.get_message()});
-    }
   }
   if (state_.channel.get_proposal() != nullptr) {
     return;

@@ -82,7 +82,6 @@ bool Replica::handle_message(const WorkerEndpoint& sender, ByteSpan message, Tim
 }
 
 void Replica::handle_replica_gone(ReplicaId id, TimePoint now) {
-  implementation_->get_state().crash_budget.remove_suspect(id);  // Its process is running.
   implementation_->handle_gone([id](const ReplicaEndpoint& replica) { return replica.id == id; });
   implementation_->update(now);
 }
@@ -229,36 +228,18 @@ void Replica::abort_match(AbortCause cause, std::string reason, TimePoint now) {
   implementation_->update(now);
 }
 
-void Replica::send_crash_notice(ByteSpan notice) { implementation_->send_crash_notice(notice); }
+void Replica::set_tick_running(bool is_running) {
+  implementation_->get_state().is_tick_running = is_running;
+}
+
+void Replica::request_crash_handover(std::vector<GameCrash> crashes, TimePoint now) {
+  if (Primary* const primary = implementation_->get_primary()) {
+    primary->get_handover().record_crashes(std::move(crashes));
+    implementation_->update(now);
+  }
+}
 
 void Replica::send_stall_notice() { implementation_->send_stall_notice(); }
-
-void Replica::send_exit_notice() { implementation_->send_exit_notice(); }
-
-void Replica::set_load_crashed() { implementation_->get_state().has_load_crashed = true; }
-
-std::vector<std::string> Replica::take_load_crash_reports() {
-  return std::exchange(implementation_->get_state().load_crash_reports, {});
-}
-
-std::optional<Bytes> Replica::take_crash_notice() {
-  if (get_role() != ReplicaRole::kPrimary) {
-    return std::nullopt;
-  }
-  return std::exchange(implementation_->get_state().crash_notice, std::nullopt);
-}
-
-bool Replica::is_next_tick_traced() const {
-  return implementation_->get_state().execution_trace.is_enabled(get_last_tick() + 1);
-}
-
-void Replica::send_execution_notice(ByteSpan input) {
-  implementation_->send_execution_notice(input);
-}
-
-Bytes Replica::take_last_execution_notice() {
-  return implementation_->get_state().execution_trace.take_last_notice();
-}
 
 TimePoint Replica::get_start_time() const { return implementation_->get_state().start_time; }
 

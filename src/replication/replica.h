@@ -54,7 +54,7 @@ struct HandoverRequest {
   TimePoint deadline;  // The request lapses unless the handover has started by then.
 };
 
-// Frames, hints, seeds and crash notices are opaque bytes. Performs no I/O and reads no clock;
+// Frames, hints and seeds are opaque bytes. Performs no I/O and reads no clock;
 // `now` must not decrease between calls. Not thread-safe. It may be destroyed while callbacks are
 // outstanding, but not from inside one of its calls.
 //
@@ -77,7 +77,7 @@ class Replica {
   // the voter's. If there are too few machines, the match starts with fewer
   // standbys, but at least one; if they only lack capacity, it is refused. The role stays
   // kCreating until ReplicaHost::register_match has answered. No standby is
-  // placed before `finish_game_load`, so that a level that crashes the game costs one node.
+  // placed before `finish_game_load`, so that a level that cannot load costs one attempt.
   void create_match(const RecordIdentity& identity, TimePoint now);
 
   // Reports that the host has an instance of the game, which in kCreating is at tick 0. A seed
@@ -115,8 +115,8 @@ class Replica {
   // during a handover, after the last frame, while half a second of ticks is unreplicated, and
   // while its standbys are sealed.
   [[nodiscard]] bool can_append_frame() const;
-  // Sends the frame of tick get_last_tick() + 1, which the host has simulated. Requires that
-  // can_append_frame was true before that tick ran, with no call in between.
+  // Sends the frame of tick get_last_tick() + 1, which the host has simulated. Requires
+  // can_append_frame.
   void append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, TimePoint now);
 
   [[nodiscard]] Tick get_last_tick() const;
@@ -173,26 +173,14 @@ class Replica {
   // primary.
   void abort_match(AbortCause cause, std::string reason, TimePoint now);
 
-  // Tells the standbys that this process is dying, so that they take over at once. Does not
-  // allocate if `notice` has at most 256 bytes. Does nothing unless this is the primary.
-  void send_crash_notice(ByteSpan notice);
-  // Keeps the standbys from taking over for one failure timeout, while the host is inside a tick or
-  // restores the game. Does not allocate, and does nothing unless this is the primary.
+  // Reports whether the game of this primary is running a tick. No handover starts meanwhile.
+  void set_tick_running(bool is_running);
+  // Reports that the game of this primary has crashed. Unless it appends another frame first, it
+  // hands over, and the successor's record has `crashes`.
+  void request_crash_handover(std::vector<GameCrash> crashes, TimePoint now);
+  // Keeps the standbys from taking over for one failure timeout, while the host waits for its game.
+  // Does nothing unless this is the primary.
   void send_stall_notice();
-  // Tells the other members where this log ends, so that a standby can take over without sealing
-  // the other one. Requires that this replica handles no further message. Does not allocate.
-  void send_exit_notice();
-  // Reports, on a spare or a standby, that the game has crashed in a load or restore on another
-  // thread. The primary learns of it if this replica handles one more of its messages.
-  void set_load_crashed();
-  // Returns, once, a description of each such crash of a replica that this one streams to.
-  std::vector<std::string> take_load_crash_reports();
-  // Returns, once, the notice of a primary that this one has replaced. It may arrive at any time.
-  std::optional<Bytes> take_crash_notice();
-  // For a primary that is killed: see replication::ExecutionTrace. All three require that role.
-  [[nodiscard]] bool is_next_tick_traced() const;
-  void send_execution_notice(ByteSpan input);
-  Bytes take_last_execution_notice();
 
   // The scheduled time of tick 0 on this machine's clock. It starts as the time at which the match
   // was created. A standby follows its primary's, and keeps it when it is promoted.
@@ -227,7 +215,7 @@ class Replica {
   [[nodiscard]] const MatchConfig& get_config() const;
   [[nodiscard]] Revision get_revision() const;
   // Why the role is kDiscarded. A failed creation has kAlreadyExists, kResourceExhausted,
-  // kUnavailable, kInternal if the game crashed its spares, or the error of `finish_game_load`.
+  // kUnavailable, or the error of `finish_game_load`.
   [[nodiscard]] const Status& get_discard_reason() const;
   // True if the role is kDiscarded because the voter was stopped, or because the replica had
   // neither a release nor a quorum for a minute. It may hold the last copy of saved events.

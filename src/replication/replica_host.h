@@ -101,6 +101,8 @@ class ReplicaHost {
   // that error. A standby whose creator has fallen silent repeats the call with the same record.
   virtual void register_match(const MatchRecord& record, RegistrationCallback callback) = 0;
 
+  // Returns true if `create_seed` is possible now. Otherwise the host calls the replica when it is.
+  virtual bool request_seed_state() { return true; }
   // Captures a checkpoint at the simulated tick now, and passes it to Replica::provide_seed later.
   virtual void create_seed(ReplicaId spare_id) = 0;
   // Restores and journals the seed of `tick`, and then calls Replica::finish_seed_load. Called at

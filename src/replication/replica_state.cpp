@@ -21,9 +21,7 @@ ReplicaState::ReplicaState(ReplicaOptions replica_options, ReplicaHost& replica_
       channel(voter, host, options.failure_timeout),
       pause_detector(options.failure_timeout),
       release_time(now),
-      start_time(now) {
-  message_buffer_.reserve(kMaxDatagramBytes);  // For the crash notice, which must not allocate.
-}
+      start_time(now) {}
 
 void ReplicaState::send(const ReplicaEndpoint& destination, const MessageBody& body,
                         Revision known_revision) {
@@ -119,12 +117,6 @@ void ReplicaState::advance_replicated_tick(Tick tick, TimePoint now) {
     replicated_tick = tick;
     release_time = now;
     voter.record_release(now);
-  }
-}
-
-void ReplicaState::record_crash_notice(ReplicaId sender, ByteSpan notice) {
-  if (std::exchange(crashed_replica_id_, sender) != sender) {
-    crash_notice.emplace(notice.begin(), notice.end());
   }
 }
 

@@ -6,9 +6,7 @@
 #include <optional>
 
 #include "replication/consensus/config_channel.h"
-#include "replication/crash_budget.h"
 #include "replication/detection.h"
-#include "replication/execution_trace.h"
 #include "replication/messages.h"
 
 namespace tickwire::replication {
@@ -42,8 +40,6 @@ class ReplicaState {
   void seal(Term term);
   // Does nothing unless `tick` is past replicated_tick.
   void advance_replicated_tick(Tick tick, TimePoint now);
-  // Sets crash_notice, unless this is a further copy of the last one.
-  void record_crash_notice(ReplicaId sender, ByteSpan notice);
   // Drops the frames that neither the host nor, by `trim_tick`, another replica needs.
   void trim_log();
 
@@ -75,8 +71,6 @@ class ReplicaState {
   ConfigChannel channel;
   PauseDetector pause_detector;
   ProbeBackoff probe_backoff;
-  CrashBudget crash_budget;
-  ExecutionTrace execution_trace;
 
   MatchConfig config;
   Revision revision = 0;
@@ -101,20 +95,18 @@ class ReplicaState {
   std::uint64_t schedule_version = 0;
 
   bool has_loaded_game = false;
-  bool has_load_failed = false;   // See Replica::set_game_failed.
-  bool has_load_crashed = false;  // See Replica::set_load_crashed.
+  bool has_load_failed = false;  // See Replica::set_game_failed.
   bool is_diverged = false;
   bool awaits_full_state = false;  // The divergence ends with a frame that has the full state.
   std::string divergence_detail;
   bool is_game_outdated = false;
+  bool is_tick_running = false;
   EventSequence first_event = 1;  // See Replica::set_first_event.
   bool is_leaving = false;
   bool requests_takeover = false;  // As a primary: see StreamMessage.
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;
   StandbyRank rank;
-  std::optional<Bytes> crash_notice;
-  std::vector<std::string> load_crash_reports;
 
  private:
   void propose_outcome(MatchOutcome outcome, TimePoint now);
@@ -123,7 +115,6 @@ class ReplicaState {
   std::shared_ptr<ReplicaState*> self_;
   TimePoint link_timeout_time_ = kNever;
   Bytes message_buffer_;
-  ReplicaId crashed_replica_id_ = 0;
 };
 
 }  // namespace tickwire::replication

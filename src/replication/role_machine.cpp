@@ -174,7 +174,6 @@ void RoleMachine::handle_voter_update(const VoterMessage* message, TimePoint now
 
 void RoleMachine::handle_worker_gone(WorkerId id, const WorkerEndpoint* successor) {
   state_.channel.get_monitor().handle_worker_gone(id, successor);
-  followers_.record_worker_exit(id);
   handle_gone([id](const ReplicaEndpoint& replica) { return replica.worker.id == id; });
 }
 
@@ -191,14 +190,6 @@ void RoleMachine::handle_message(const WorkerEndpoint& worker, const ReplicaMess
   }
   const ReplicaEndpoint sender{.id = message.sender,
                                .worker = {.id = worker.id, .peer_address = worker.peer_address}};
-  state_.crash_budget.remove_suspect(sender.id);
-  if (std::holds_alternative<LoadCrashNotice>(message.body)) {
-    followers_.handle_load_crash(sender.id, now);
-    return;
-  }
-  if (state_.has_load_crashed) {
-    state_.send(sender, LoadCrashNotice{}, kAnyRevision);
-  }
   if (const auto* const notice = std::get_if<ConfigNotice>(&message.body)) {
     if (notice->is_removal) {
       handle_removal_notice(sender.id, message.revision, now);
@@ -209,11 +200,6 @@ void RoleMachine::handle_message(const WorkerEndpoint& worker, const ReplicaMess
     if (accept_seeder(sender, message.revision, now) != nullptr || get_standby() != nullptr) {
       send_seed_status(sender);
     }
-  } else if (const auto* const exit = std::get_if<ExitNotice>(&message.body)) {
-    if (Standby* const standby = get_standby()) {
-      standby->handle_exit_notice(sender.id, *exit);
-    }
-    handle_gone([&](const ReplicaEndpoint& replica) { return replica.id == sender.id; });
   } else if (!dispatch_to_role(sender, message, now)) {
     const bool is_unknown_sender =
         !state_.config.has_member(sender.id) && followers_.find(sender.id) == nullptr;
@@ -246,16 +232,10 @@ bool RoleMachine::dispatch_to_role(const ReplicaEndpoint& sender, const ReplicaM
     standby->handle_query(sender, *query, now);
   } else if (const auto* reply = std::get_if<TakeoverReply>(&body); reply && is_from_peer_standby) {
     standby->handle_reply(sender.id, *reply, now);
-  } else if (const auto* crash = std::get_if<CrashNotice>(&body); crash && standby) {
-    standby->handle_crash_notice(sender.id, crash->notice);
   } else if (const auto* stall = std::get_if<StallNotice>(&body); stall && standby) {
     standby->handle_stall_notice(sender.id, *stall, now);
-  } else if (const auto* execution = std::get_if<ExecutionNotice>(&body); execution && standby) {
-    state_.execution_trace.record_notice(*execution, now);
   } else if (const auto* creation = std::get_if<CreationNotice>(&body); creation && standby) {
     standby->handle_creation_notice(sender.id, *creation);
-  } else if (crash != nullptr && get_primary() != nullptr) {
-    state_.record_crash_notice(sender.id, crash->notice);  // It had not learned of its successor.
   } else {
     return false;
   }
@@ -335,43 +315,12 @@ void RoleMachine::handle_gone(const std::function<bool(const ReplicaEndpoint&)>&
   }
 }
 
-void RoleMachine::send_crash_notice(ByteSpan notice) {
-  if (get_role() == ReplicaRole::kPrimary) {
-    for (const Follower& follower : followers_) {
-      state_.send(follower.get_endpoint(), CrashNotice{.notice = notice}, kAnyRevision);
-    }
-  }
-}
-
-void RoleMachine::send_execution_notice(ByteSpan input) {
-  const ExecutionNotice notice{.term = state_.config.term,
-                               .tick = state_.log.get_last_tick() + 1,
-                               .sequence = state_.execution_trace.allocate_sequence(),
-                               .input = input};
-  for (const Follower& follower : followers_) {
-    state_.send(follower.get_endpoint(), notice, kAnyRevision);
-  }
-}
-
 void RoleMachine::send_stall_notice() {
   if (get_role() == ReplicaRole::kPrimary) {
     for (const ReplicaEndpoint& standby : state_.config.standbys) {
       state_.send(standby, StallNotice{.term = state_.config.term}, kAnyRevision);
     }
   }
-}
-
-void RoleMachine::send_exit_notice() {
-  if (state_.revision == 0 || is_final()) {
-    return;
-  }
-  const auto notify_member = [&](const ReplicaEndpoint& member) {
-    if (member.id != state_.get_id()) {
-      state_.send(member, ExitNotice{.last_tick = state_.log.get_last_tick()}, kAnyRevision);
-    }
-  };
-  notify_member(state_.config.primary);
-  std::ranges::for_each(state_.config.standbys, notify_member);
 }
 
 bool RoleMachine::adopt_record(TimePoint now) {
@@ -428,8 +377,6 @@ void RoleMachine::lead(const MatchConfig& previous, bool is_own_proposal, TimePo
   Standby* const standby = get_standby();
   if (standby != nullptr && is_own_proposal) {
     standby->append_fetched_frames();
-    state_.execution_trace.handle_takeover(state_, previous, standby->get_primary_message_time(),
-                                           now);
   }
   // Only a faulty peer announces such a record.
   if (state_.log.get_last_tick() < config.min_tick) {
@@ -464,7 +411,6 @@ void RoleMachine::lead(const MatchConfig& previous, bool is_own_proposal, TimePo
 }
 
 void RoleMachine::follow(const MatchConfig& previous, TimePoint now) {
-  state_.execution_trace.handle_config(state_, previous);
   if (Standby* const standby = get_standby()) {
     standby->handle_config(previous, now);
   } else {

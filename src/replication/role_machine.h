@@ -31,10 +31,7 @@ class RoleMachine : public VoterListener {
   void handle_worker_gone(WorkerId id, const WorkerEndpoint* successor);
   // Marks the replicas that match `predicate` as gone.
   void handle_gone(const std::function<bool(const ReplicaEndpoint&)>& predicate);
-  void send_crash_notice(ByteSpan notice);
-  void send_execution_notice(ByteSpan input);
   void send_stall_notice();
-  void send_exit_notice();
 
   [[nodiscard]] ReplicaRole get_role() const { return static_cast<ReplicaRole>(role_.index()); }
   [[nodiscard]] bool is_loading_game() const;

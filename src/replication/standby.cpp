@@ -50,14 +50,12 @@ void Standby::handle_config(const MatchConfig& previous, TimePoint now) {
   first_config_.reset();
   is_takeover_requested_ = false;
   spares_.clear(now);
-  std::erase_if(exit_ticks_, [&](const auto& entry) { return !config.has_member(entry.first); });
-  // What a spare has heard from its seeder, such as silence or a crash notice, still applies.
+  // What a spare has heard from its seeder, such as silence, still applies.
   const ReplicaId monitored_id = seeder_ ? seeder_->endpoint.id : previous.primary.id;
-  // A primary can also re-elect itself and crash before this replica learns of the new term.
+  // A primary can also re-elect itself and exit before this replica learns of the new term.
   if (config.primary.id != monitored_id ||
       (!seeder_ && config.term != previous.term && !primary_.is_gone())) {
     primary_ = PrimaryMonitor(state_.options.failure_timeout, now);
-    state_.crash_notice.reset();
   }
   if (config.has_member(state_.get_id())) {
     seeder_.reset();
@@ -71,9 +69,6 @@ void Standby::handle_stream(const ReplicaEndpoint& sender, Revision revision,
                                sender.id == state_.config.primary.id;
   if (is_from_primary && !seeder_ && is_log_full()) {
     return;
-  }
-  if (is_from_primary) {
-    state_.execution_trace.record_stream(stream);
   }
   const Tick previous_tick = state_.log.get_last_tick();
   AckMessage ack;
@@ -100,7 +95,6 @@ AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
   const Tick previous_tick = log.get_last_tick();
   const bool is_full = is_log_full();
   log.append_slice(stream.offset, is_full ? ByteSpan() : stream.slice);
-  state_.crash_budget.set_crash_count(stream.crash_count);
   const LogPosition last = log.get_last_position();
   if (!stream.hints.empty() && last.tick > previous_tick) {
     state_.host.handle_hints(stream.hints, last.tick);
@@ -206,7 +200,6 @@ void Standby::handle_query(const ReplicaEndpoint& sender, const TakeoverQuery& q
                       .start_offset = log.get_start().offset,
                       .last_position = log.get_last_position(),
                       .offset = query.offset,
-                      .crash_notice = state_.crash_notice,
                       .bid = {.rank = state_.host.get_takeover_rank()}};
   if (takeover_) {
     reply.bid.decision = takeover_->get_decision();
@@ -228,31 +221,10 @@ void Standby::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoi
   }
 }
 
-void Standby::handle_crash_notice(ReplicaId sender, ByteSpan notice) {
-  if (sender == state_.config.primary.id) {
-    state_.record_crash_notice(sender, notice);
-    primary_.set_gone();
-  }
-}
-
 void Standby::handle_stall_notice(ReplicaId sender, const StallNotice& notice, TimePoint now) {
   if (sender == state_.config.primary.id && notice.term == state_.config.term) {
     primary_.record_message(/*is_idle=*/true, now);
   }
-}
-
-void Standby::handle_exit_notice(ReplicaId sender, const ExitNotice& notice) {
-  if (state_.config.has_member(sender)) {
-    exit_ticks_[sender] = notice.last_tick;
-  }
-}
-
-// Beyond min_tick, a tick is released only from the primary's log, after the acknowledgement of
-// this standby or the other one. So the end of either other member's log is a sufficient bound.
-bool Standby::holds_every_released_tick() const {
-  return std::ranges::any_of(exit_ticks_, [&](const auto& entry) {
-    return state_.log.get_last_tick() >= std::max(entry.second, state_.config.min_tick);
-  });
 }
 
 void Standby::handle_replica_gone(ReplicaId id) {
@@ -309,9 +281,6 @@ void Standby::update(TimePoint now) {
   } else if (has_lost_primary(now)) {
     if (!takeover_) {
       takeover_.emplace(state_, spares_, now);
-    }
-    if (holds_every_released_tick() && !state_.is_diverged) {
-      takeover_->drop_lost_peer(now);
     }
     takeover_->update(primary_, now);
     for (Follower& spare : spares_) {

@@ -27,9 +27,7 @@ class Standby {
   // These three require a message of the known revision.
   void handle_query(const ReplicaEndpoint& sender, const TakeoverQuery& query, TimePoint now);
   void handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoint now);
-  void handle_crash_notice(ReplicaId sender, ByteSpan notice);
   void handle_stall_notice(ReplicaId sender, const StallNotice& notice, TimePoint now);
-  void handle_exit_notice(ReplicaId sender, const ExitNotice& notice);
   void handle_creation_notice(ReplicaId sender, const CreationNotice& notice);
   // See Replica::abort_match.
   void request_abort(AbortRequest request);
@@ -43,9 +41,6 @@ class Standby {
   // Requires that this replica's takeover has won.
   void append_fetched_frames() { takeover_->append_fetched_frames(); }
   // Returns TimePoint::min() if the primary is gone.
-  [[nodiscard]] TimePoint get_primary_message_time() const {
-    return primary_.is_gone() ? TimePoint::min() : primary_.get_message_time();
-  }
   [[nodiscard]] bool is_taking_over() const { return takeover_.has_value(); }
   [[nodiscard]] bool is_candidate() const { return takeover_ && takeover_->is_candidate(); }
   // Returns the seeder while this replica is a spare, which no known revision has listed.
@@ -63,7 +58,6 @@ class Standby {
   [[nodiscard]] bool is_log_full() const;
   void poll_seeder(TimePoint now);
   [[nodiscard]] bool has_lost_primary(TimePoint now) const;
-  [[nodiscard]] bool holds_every_released_tick() const;
   [[nodiscard]] TimePoint get_suspicion_time() const;
 
   ReplicaState& state_;
@@ -73,7 +67,6 @@ class Standby {
   TimePoint replication_time_;  // When `reported_replicated_tick_` last advanced.
   TimePoint notice_time_;       // kNever unless this former primary has not heard its successor.
   std::optional<Takeover> takeover_;
-  std::map<ReplicaId, Tick> exit_ticks_;  // Where the logs of members that have crashed end.
   ScheduleTracker schedule_;
   CatchUpTracker catch_up_;
   SlowDiskDetector slow_disk_;

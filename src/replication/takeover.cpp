@@ -102,7 +102,7 @@ bool Takeover::is_candidate() const {
 
 void Takeover::send_queries(TimePoint now) {
   query_time_ = now + std::clamp((now - start_time_) / 16, kMinQueryInterval, kMaxQueryInterval);
-  if (const std::optional<Peer>& peer = peer_ ? peer_ : dropped_peer_) {
+  if (const std::optional<Peer>& peer = peer_) {
     const TakeoverQuery query{.is_seal = fetched_frames_.has_value(),
                               .offset = fetched_frames_ ? fetched_frames_->get_end_offset() : 0,
                               .bid = {get_decision(), state_.host.get_takeover_rank()}};
@@ -135,9 +135,6 @@ void Takeover::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePo
   peer_->log = {.start_offset = reply.start_offset,
                 .last_position = reply.last_position,
                 .is_diverged = reply.is_diverged || (peer_->log && peer_->log->is_diverged)};
-  if (reply.crash_notice) {
-    state_.record_crash_notice(state_.config.primary.id, *reply.crash_notice);
-  }
   fetched_frames_->append_slice(reply.offset, reply.slice);
   const LogOffset offset = fetched_frames_->get_end_offset();
   if (offset >= fetch_end_offset_ && offset < reply.last_position.offset) {
@@ -151,18 +148,7 @@ void Takeover::handle_replica_gone(ReplicaId id) {
   }
 }
 
-void Takeover::drop_lost_peer(TimePoint now) {
-  if (peer_ && !peer_->log &&
-      (peer_->is_gone || now - peer_->message_time >= state_.options.failure_timeout)) {
-    peer_.swap(dropped_peer_);
-  }
-}
-
-// A dropped peer counts again when it answers, because no machine may be free for a spare.
 bool Takeover::record_peer_message(ReplicaId sender, TimePoint now) {
-  if (dropped_peer_ && sender == dropped_peer_->endpoint.id) {
-    peer_.swap(dropped_peer_);
-  }
   if (!peer_ || sender != peer_->endpoint.id) {
     return false;
   }
@@ -241,13 +227,7 @@ const Follower* Takeover::prepare_spare(TimePoint now) {
     spare_deadline_ = now + kSpareTimeout;
     spares_.exclude_machine(state_.config.primary.worker, now);
   }
-  // A spare that was placed while the peer was dropped can be on the peer's machine.
-  spares_.remove_spares(
-      [&](const Follower& spare) {
-        return !spare.is_working() ||
-               (peer_ && is_on_same_machine(peer_->endpoint, spare.get_endpoint()));
-      },
-      now);
+  spares_.remove_spares([](const Follower& spare) { return !spare.is_working(); }, now);
   if (spares_.size() == 0) {
     spares_.search_spare(peer_ ? &peer_->endpoint : nullptr, now);
     return nullptr;
@@ -287,11 +267,6 @@ std::optional<AbortRequest> Takeover::find_abort_reason(const PrimaryMonitor& pr
       return std::nullopt;
     }
     return AbortRequest{AbortCause::kReplicasLost, "the primary and a standby are both gone"};
-  }
-  if (!peer_ && state_.crash_budget.is_exhausted() &&
-      (!dropped_peer_ || is_unreachable(dropped_peer_->message_time, now))) {
-    return AbortRequest{AbortCause::kLoadCrash,
-                        "the primary is gone, and the game crashes the nodes of new standbys"};
   }
   const bool has_all_frames = fetched_frames_->get_last_tick() >= get_longest_tick();
   if (is_peer_lost ? can_lead() && has_all_frames : can_lead() || can_peer_lead()) {

@@ -25,9 +25,6 @@ class Takeover {
   void handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoint now);
   void handle_replica_gone(ReplicaId id);
   void request_abort(AbortRequest request) { abort_request_ = std::move(request); }
-  // Continues as the only standby while the other one is gone or silent, and has not been sealed.
-  // Requires that this replica's log holds every tick that this configuration can release.
-  void drop_lost_peer(TimePoint now);
 
   [[nodiscard]] TakeoverBid::Decision get_decision() const { return selection_.get_decision(); }
   // True if this replica has claimed the match or has proposed itself.
@@ -76,7 +73,6 @@ class Takeover {
   ReplicaState& state_;
   FollowerSet& spares_;
   std::optional<Peer> peer_;
-  std::optional<Peer> dropped_peer_;  // At most one of the two is set.
   CandidateSelection selection_;
   std::optional<AbortRequest> abort_request_;
   TimePoint start_time_;

@@ -117,6 +117,8 @@ enum class FaultAction : std::uint8_t {
   kRebind,
   kClientRestart,
   kGameCrash,
+  kGameKill,
+  kGameHang,
   kEventStorm,
   kJoinStorm,
   kDeleteRecord,
@@ -127,6 +129,11 @@ enum class FaultAction : std::uint8_t {
   kReadResult,
   kAcknowledgeResult,
 };
+
+// True if a player sends a command that makes the game fail.
+constexpr bool is_game_fault(FaultAction action) {
+  return action >= FaultAction::kGameCrash && action <= FaultAction::kGameHang;
+}
 
 enum class FaultTarget : std::uint8_t {
   kPrimary,
@@ -208,7 +215,7 @@ struct Scenario {
 // True if a fault needs MatchSpec::allows_fault_injection, which a production node refuses.
 [[nodiscard]] inline bool needs_match_fault_injection(const Scenario& scenario) {
   return std::ranges::any_of(scenario.faults, [](const Fault& fault) {
-    return fault.action == FaultAction::kGameCrash || fault.action == FaultAction::kEventStorm;
+    return is_game_fault(fault.action) || fault.action == FaultAction::kEventStorm;
   });
 }
 

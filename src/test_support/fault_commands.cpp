@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 #include <csignal>
 #include <optional>
@@ -44,24 +45,29 @@ bool run_event_storm_command(Simulation& simulation, std::string_view command) {
   return true;
 }
 
-bool run_crash_command(Simulation& simulation, std::string_view command) {
-  if (command != kCrashCommand) {
+bool run_fault_command(Simulation& simulation, std::string_view command) {
+  const auto* const entry = std::ranges::find(kFaultCommands, command);
+  if (entry == kFaultCommands.end()) {
     return false;
   }
-  if (const CrashHook& hook = simulation.get_crash_hook()) {
-    hook();
+  const auto fault = static_cast<GameFault>(entry - kFaultCommands.begin());
+  if (const FaultHook& hook = simulation.get_fault_hook()) {
+    hook(fault);
+  } else if (fault == GameFault::kHang) {
+    for (volatile bool is_looping = true; is_looping;) {
+    }
   } else {
-    std::raise(SIGSEGV);
+    std::raise(fault == GameFault::kCrash ? SIGSEGV : SIGKILL);
   }
   simulation.record_error(
-      fmt::format("player {} sent the crash command", simulation.get_executing_player()));
+      fmt::format("player {} sent the command {}", simulation.get_executing_player(), command));
   return true;
 }
 
 }  // namespace
 
 const FaultCommandHandlers tickwire_fault_command_handlers{
-    .run_backend_command = run_event_storm_command, .run_player_command = run_crash_command};
+    .run_backend_command = run_event_storm_command, .run_player_command = run_fault_command};
 
 std::string make_event_storm_command(std::size_t event_count) {
   return std::string(kEventStormPrefix) + std::to_string(event_count);

@@ -2,6 +2,7 @@
 // `allows_fault_injection`; otherwise they reach the game like any other command.
 #pragma once
 
+#include <array>
 #include <string>
 #include <string_view>
 
@@ -15,8 +16,12 @@ inline constexpr std::size_t kInjectedEventBytes = 16;
 // three quarters of kMaxEventsPerTick are left out.
 [[nodiscard]] std::string make_event_storm_command(std::size_t event_count);
 
-// A player command that raises SIGSEGV, or calls the match's CrashHook, where the game would handle
-// the command.
+// Player commands that raise SIGSEGV, raise SIGKILL and loop forever where the game would handle
+// the command, unless the game has a FaultHook.
 inline constexpr std::string_view kCrashCommand = "$tickwire:crash";
+inline constexpr std::string_view kKillCommand = "$tickwire:kill";
+inline constexpr std::string_view kHangCommand = "$tickwire:hang";
+inline constexpr std::array kFaultCommands{kCrashCommand, kKillCommand,
+                                           kHangCommand};  // By GameFault.
 
 }  // namespace tickwire

@@ -18,13 +18,6 @@ namespace {
 
 static_assert(std::has_unique_object_representations_v<Viewer>, "viewers are hashed as bytes");
 
-// Returns the arrays that hold the state of `world`.
-std::array<ByteSpan, 4> get_arrays(const World& world) {
-  return {std::as_bytes(world.get_alive_mask().get_words()),
-          std::as_bytes(WorldAccess::get_generations(world)), std::as_bytes(world.get_words()),
-          std::as_bytes(WorldAccess::get_viewers(world))};
-}
-
 template <class Element>
 void read_array(ByteReader& reader, std::span<Element> array) {
   const ByteSpan bytes = reader.read_sized_bytes();
@@ -35,13 +28,30 @@ void read_array(ByteReader& reader, std::span<Element> array) {
   }
 }
 
+// Runs after every tick, so it tests the 64 slots of a block together.
 bool has_valid_objects(const World& world) {
-  bool is_valid = true;
-  for_each_bit(world.get_alive_mask().get_words(), [&](std::size_t index) {
-    const ObjectId id = world.get_id(index);
-    is_valid &= !id.is_null() && world.get_slot(id) < world.get_range(world.get_type(id)).capacity;
-  });
-  return is_valid;
+  const std::span alive = world.get_alive_mask().get_words();
+  std::uint64_t invalid_slots = 0;
+  for (const TypeRange& range : world.get_layout().ranges) {
+    if (range.capacity < range.stride) {
+      invalid_slots |= get_blocks(alive, range).back() >> (range.capacity % 64);
+      for (std::size_t slot = range.capacity; slot < range.stride; ++slot) {
+        invalid_slots |= WorldAccess::get_generations(world)[range.first_index + slot];
+      }
+    }
+  }
+  for (std::size_t block = 0; block < alive.size(); ++block) {
+    const std::uint16_t* const generations = &WorldAccess::get_generations(world)[block * 64];
+    std::uint16_t min_generation = 1;
+    for (std::size_t lane = 0; lane < 64; ++lane) {
+      min_generation = std::min(min_generation, generations[lane]);
+    }
+    if (min_generation == 0) {
+      for_each_bit(alive[block], 0,
+                   [&](std::size_t lane) { invalid_slots |= generations[lane] == 0 ? 1 : 0; });
+    }
+  }
+  return invalid_slots == 0;
 }
 
 // Handles the 64 slots from `first_slot` in each column of `words`.
@@ -57,6 +67,29 @@ void clear_free_slots(std::uint64_t alive, std::span<std::int32_t> words, std::s
 }
 
 }  // namespace
+
+std::array<ByteSpan, 4> WorldAccess::get_arrays(const World& world) {
+  return {std::as_bytes(world.get_alive_mask().get_words()), std::as_bytes(get_generations(world)),
+          std::as_bytes(world.get_words()), std::as_bytes(get_viewers(world))};
+}
+
+bool WorldAccess::assign_arrays(World& world, ByteSpan bytes) {
+  ByteReader reader(bytes);
+  const auto assign_array = [&](auto array) {
+    if (const ByteSpan source = reader.read_bytes(array.size_bytes()); !source.empty()) {
+      std::memcpy(static_cast<void*>(array.data()), source.data(), source.size());
+    }
+  };
+  assign_array(world.alive_.get_words());
+  assign_array(get_generations(world));
+  assign_array(get_words(world));
+  assign_array(get_viewers(world));
+  if (reader.is_complete() && has_valid_objects(world)) {
+    return true;
+  }
+  std::ranges::fill(world.alive_.get_words(), 0);
+  return false;
+}
 
 void WorldAccess::canonicalize(World& world) {
   TypeId type_id;

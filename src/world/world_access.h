@@ -1,6 +1,8 @@
 // The operations on a World that the library needs and a game must not use.
 #pragma once
 
+#include <array>
+
 #include "common/byte_stream.h"
 #include "tickwire/world.h"
 
@@ -22,6 +24,12 @@ struct WorldAccess {
   static void save(const World& world, ByteWriter& writer);
   // Reads what `save` wrote for the same layout. On an error, `world` is unchanged.
   static Status load(World& world, ByteReader& reader);
+
+  // Returns the arrays that hold the state of `world`, except its tick.
+  [[nodiscard]] static std::array<ByteSpan, 4> get_arrays(const World& world);
+  // Copies `bytes`, the concatenation of those arrays for the same layout. Returns false, and
+  // leaves `world` without objects, if their size or an object is invalid.
+  [[nodiscard]] static bool assign_arrays(World& world, ByteSpan bytes);
 
   static ObjectMask& get_alive_mask(World& world) { return world.alive_; }
   static std::span<std::uint16_t> get_generations(World& world) { return world.generations_; }

@@ -18,16 +18,13 @@ TEST_F(NodeThreadsTest, ProgramWithItsOwnThreadReloadsAndDrains) {
   EXPECT_TRUE(wait_for_log_text(0, "node_stopped"));
 }
 
-TEST_F(NodeThreadsTest, FailedThreadStartRefusesOnlyTheLoad) {
+TEST_F(NodeThreadsTest, GameThatCanStartNoThreadRefusesNoLoad) {
   start_cluster({.node_count = 3});
   const std::size_t primary_index = get_node_index(create_match(0, "running").primary);
   const TestPlayer player(issue_token(0, "running", "player"));
   call_api<AppliedTick>(0, SendCommandRequest{"running", "exhaust-threads"});
 
-  MatchSpec spec = make_test_spec("new");
-  spec.build.clear();
-  std::ignore = api->call(get_url(0), CreateMatchRequest{spec});  // It asks every node.
-  EXPECT_TRUE(wait_for_log_text(primary_index, "cannot start a thread"));
+  EXPECT_EQ(create_match(0, "new").standbys.size(), 2U);
   EXPECT_TRUE(cluster->is_node_running(primary_index));
   EXPECT_TRUE(player.wait_for_progress());
 }

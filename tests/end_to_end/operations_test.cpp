@@ -70,7 +70,7 @@ TEST_F(OperationsTest, NodeWithAStalledWorkerFailsItsHealthCheckAndExitsByItself
   EXPECT_TRUE(wait_until([&] { return !cluster->is_node_running(primary); }));
 }
 
-TEST_F(OperationsTest, InputThatBlocksForeverEvictsItsPlayerAndStallsOneWorker) {
+TEST_F(OperationsTest, InputThatBlocksForeverEvictsItsPlayer) {
   start_cluster({.node_count = 3});
   const std::size_t primary = get_node_index(create_match(0, "m").primary);
   const TestPlayer other_player(issue_token(0, "m", "bystander"));
@@ -84,7 +84,7 @@ TEST_F(OperationsTest, InputThatBlocksForeverEvictsItsPlayerAndStallsOneWorker) 
   EXPECT_EQ(call_api<MatchStatus>((primary + 1) % 3, GetMatchRequest{"m"}).summary.term, 2U);
 }
 
-TEST_F(OperationsTest, TickThatLoopsForeverAbortsOnlyItsMatch) {
+TEST_F(OperationsTest, BackendCommandThatLoopsForeverAbortsNoMatch) {
   start_cluster({.node_count = 3});
   const std::size_t primary = get_node_index(create_match(0, "looping").primary);
   create_match(0, "other");
@@ -92,10 +92,22 @@ TEST_F(OperationsTest, TickThatLoopsForeverAbortsOnlyItsMatch) {
   const TestPlayer other_player(issue_token(0, "other", "bystander"));
   ASSERT_TRUE(player.wait_for_progress());
 
-  std::ignore = api->call(get_url((primary + 1) % 3), SendCommandRequest{"looping", "loop"});
+  EXPECT_FALSE(api->call(get_url((primary + 1) % 3), SendCommandRequest{"looping", "loop"}).status.is_ok());
+  EXPECT_TRUE(wait_for_log_text(primary, "did not return within 1000 ms"));
+  EXPECT_TRUE(player.wait_for_progress());
+  EXPECT_TRUE(other_player.wait_for_progress());
+}
+
+TEST_F(OperationsTest, TickThatLoopsForeverAbortsOnlyItsMatch) {
+  start_cluster({.node_count = 3});
+  create_match(0, "loops-in-step");
+  create_match(0, "other");
+  const TestPlayer player(issue_token(0, "loops-in-step", "player"));
+  const TestPlayer other_player(issue_token(0, "other", "bystander"));
+
   EXPECT_EQ(player.wait_for_disconnect(), DisconnectReason::kMatchAborted);
   EXPECT_TRUE(other_player.wait_for_progress());
-  cluster->signal_node(primary, SIGKILL);
+  EXPECT_EQ(call_api<MatchStatus>(0, GetMatchRequest{"other"}).summary.term, 1U);
 }
 
 TEST_F(OperationsTest, NodeReturnsTheMemoryOfEndedMatches) {

@@ -6,8 +6,7 @@ namespace {
 
 using RestoreTest = ClusterTest;
 
-TEST_F(RestoreTest, CrashAbortsOnlyItsMatchAndTakesOneNode) {
-  allow_abrupt_exit();
+TEST_F(RestoreTest, CrashAbortsOnlyItsMatchAndTakesNoNode) {
   start_cluster({.node_count = 4});
   const std::size_t primary = get_node_index(create_match(0, "crashes-in-restore").primary);
   create_match(0, "other");
@@ -24,7 +23,7 @@ TEST_F(RestoreTest, CrashAbortsOnlyItsMatchAndTakesOneNode) {
       ++running_count;
     }
   }
-  EXPECT_EQ(running_count, 2U);
+  EXPECT_EQ(running_count, 3U);
 }
 
 }  // namespace

@@ -26,21 +26,19 @@ TEST_F(SeedingTest, CreationWaitsForASlowLoadWhileAnotherMatchPlays) {
   }
 }
 
-TEST_F(SeedingTest, CrashInALevelLoadEndsOneNodeAndReachesTheBackend) {
-  allow_abrupt_exit();
+TEST_F(SeedingTest, CrashInALevelLoadEndsNoNodeAndReachesTheBackend) {
   start_cluster({.node_count = 3});
   create_match(0, "other");
   const TestPlayer player(issue_token(0, "other", "alice"));
   EXPECT_THAT(run_api_command(0, {"match", "create", "crashes-in-load", "--tick-rate", "30"}),
-              exits_with(1, "the game crashed node"));
+              exits_with(1, "the game's process was ended by SIGABRT"));
   const auto count_responding_nodes = [&] {
     return std::ranges::count_if(std::array<std::size_t, 3>{0, 1, 2}, [&](std::size_t index) {
       return run_api_command(index, {"status", "other"}).exit_status == 0;
     });
   };
-  ASSERT_TRUE(wait_until([&] { return count_responding_nodes() < 3; }));
   EXPECT_TRUE(player.wait_for_progress());
-  EXPECT_EQ(count_responding_nodes(), 2);
+  EXPECT_EQ(count_responding_nodes(), 3);
 }
 
 TEST_F(SeedingTest, ReplacementServesEveryEventOfALongMatch) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "match/fault_injection.h"
 #include "support/scripted_match.h"
 
 namespace tickwire {

@@ -189,7 +189,6 @@ TEST(MatchTest, GameExceptionBecomesAPermanentError) {
   EXPECT_THAT(primary.try_tick().get_message(), HasSubstr("asked the test game to throw"));
   EXPECT_EQ(primary.try_tick().get_code(), StatusCode::kInternal);
   EXPECT_EQ(primary.get_match().get_tick(), 0U);
-  EXPECT_FALSE(primary.get_match().is_executing());
   EXPECT_FALSE(primary.get_match().save_checkpoint().is_ok());
 }
 
@@ -211,21 +210,13 @@ TEST(MatchTest, FaultCommandsAreOrdinaryCommandsByDefault) {
   EXPECT_EQ(frame.events[0].type, schema.echo_event);
 }
 
-TEST(MatchTest, FaultCommandsEmitAStormAndCallTheCrashHook) {
+TEST(MatchTest, FaultCommandEmitsAStorm) {
   MatchSpec spec = make_test_spec();
   spec.allows_fault_injection = true;
   ScriptedMatch primary(make_test_game(), spec);
   primary.add_players(3);
   primary.get_next_frame().backend_commands = {make_event_storm_command(200)};
   EXPECT_EQ(primary.run_tick().event_payloads.size(), 200 * kInjectedEventBytes);
-
-  Match& match = primary.get_match();
-  PlayerIndex crashing_player = kNoPlayer;
-  match.set_crash_hook(
-      [&] { crashing_player = match.is_executing() ? match.get_executing_player() : kNoPlayer; });
-  primary.get_next_frame().inputs = {make_command(2, 1, kCrashCommand)};
-  EXPECT_FALSE(primary.try_tick().is_ok());
-  EXPECT_EQ(crashing_player, 2);
 }
 
 TEST(MatchTest, InvalidSpecIsRefusedWithItsCause) {

@@ -1,7 +1,6 @@
 // Several players of one match whose commands crash the game.
 #include "match/simulation.h"
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 #include "test_support/fault_commands.h"
 
 namespace tickwire::test {
@@ -28,7 +27,7 @@ class FailingGame : public TestGame {
  private:
   void inject_failure(TickContext& context, const InputContext* input) const {
     if (should_fail_ && should_fail_(input)) {
-      dynamic_cast<Simulation&>(context).get_crash_hook()();
+      dynamic_cast<Simulation&>(context).get_fault_hook()(GameFault::kKill);
     }
   }
 
@@ -63,56 +62,55 @@ class CrashingPlayersTest : public ClusterTest, public testing::WithParamInterfa
 
   void send_crash_commands(int player_count, Duration interval) {
     for (Client* const client : std::span(clients).first(player_count)) {
-      ASSERT_TRUE(client->submit_command(to_byte_span(kCrashCommand), cluster->get_time()).is_ok());
+      ASSERT_TRUE(client->submit_command(to_byte_span(command), cluster->get_time()).is_ok());
       cluster->run_for(interval);
     }
     cluster->run_for(8s);
   }
 
-  int count_stopped_nodes() {
-    int count = 0;
+  void TearDown() override {
     for (int index = 0; index < kNodeCount; ++index) {
-      count += cluster->get_node(index).is_running() ? 0 : 1;
+      EXPECT_TRUE(cluster->get_node(index).is_running());
     }
-    return count;
+    ClusterTest::TearDown();
+  }
+
+  [[nodiscard]] std::ptrdiff_t count_crashes() const {
+    return count_events(NodeEventKind::kGameCrashed);
   }
 
   [[nodiscard]] std::ptrdiff_t count_clients(DisconnectReason reason) const {
     return std::ranges::count(clients, reason, &Client::get_disconnect_reason);
   }
 
+  std::string_view command = kCrashCommand;
   FailurePredicate should_fail;
   std::vector<Client*> clients;
 };
 
-TEST_P(CrashingPlayersTest, TwoPlayersCostTwoNodes) {
+TEST_P(CrashingPlayersTest, TwoPlayersAreEvicted) {
   send_crash_commands(2, 0s);
-  EXPECT_EQ(count_stopped_nodes(), 2);
+  EXPECT_EQ(count_crashes(), 2);
   EXPECT_EQ(count_clients(DisconnectReason::kCrashedGame), 2);
   EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount - 2);
 }
 
 TEST_P(CrashingPlayersTest, ThirdCrashInARowAbortsTheMatch) {
   send_crash_commands(kPlayerCount, 0s);
-  EXPECT_EQ(count_stopped_nodes(), 3);
+  EXPECT_EQ(count_crashes(), 3);
   EXPECT_GE(count_clients(DisconnectReason::kMatchAborted), kPlayerCount - 2);
 }
 
 TEST_P(CrashingPlayersTest, CrashesThatAreFarApartOnlyRemoveTheirPlayers) {
   send_crash_commands(4, 12s);
-  EXPECT_EQ(count_stopped_nodes(), 4);
+  EXPECT_EQ(count_crashes(), 4);
   EXPECT_EQ(count_clients(DisconnectReason::kCrashedGame), 4);
   EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount - 4);
 }
 
-// A crash acts as a SIGKILL.
 class KilledPrimaryTest : public CrashingPlayersTest {
  protected:
-  KilledPrimaryTest() {
-    for (int index = 0; index < kNodeCount; ++index) {
-      cluster->get_node(index).set_conditions({.omits_crash_notices = true});
-    }
-  }
+  KilledPrimaryTest() { command = kKillCommand; }
 
   void start_inputs() {
     for (SimulatedClient& player : players) {
@@ -121,9 +119,9 @@ class KilledPrimaryTest : public CrashingPlayersTest {
   }
 };
 
-TEST_P(KilledPrimaryTest, InputThatGetsItsProcessKilledCostsFourNodes) {
+TEST_P(KilledPrimaryTest, InputThatGetsItsProcessKilledEvictsItsPlayer) {
   send_crash_commands(1, 0s);
-  EXPECT_EQ(count_stopped_nodes(), 4);
+  EXPECT_EQ(count_crashes(), 1);
   EXPECT_EQ(clients.front()->get_disconnect_reason(), DisconnectReason::kCrashedGame);
   EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount - 1);
 }
@@ -134,78 +132,51 @@ TEST_P(KilledPrimaryTest, FatalInputIsFoundAmongTheInputsOfAllPlayers) {
     return input != nullptr && input->player == 3 && input->sequence >= 60;
   };
   cluster->run_for(10s);
-  EXPECT_EQ(count_stopped_nodes(), 4);
+  EXPECT_EQ(count_crashes(), 1);
   EXPECT_EQ(clients[3]->get_disconnect_reason(), DisconnectReason::kCrashedGame);
   EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount - 1);
 }
 
-TEST_P(KilledPrimaryTest, SecondPlayerCostsTwoMoreNodes) {
+TEST_P(KilledPrimaryTest, SecondPlayerIsEvictedToo) {
   send_crash_commands(2, 0s);
-  EXPECT_EQ(count_stopped_nodes(), 6);
+  EXPECT_EQ(count_crashes(), 2);
   EXPECT_EQ(count_clients(DisconnectReason::kCrashedGame), 2);
   EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount - 2);
 }
 
 TEST_P(KilledPrimaryTest, ThirdPlayerInARowAbortsTheMatch) {
   send_crash_commands(3, 0s);
-  EXPECT_EQ(count_stopped_nodes(), 8);
+  EXPECT_EQ(count_crashes(), 3);
   EXPECT_GE(count_clients(DisconnectReason::kMatchAborted), kPlayerCount - 2);
 }
 
-// Each failure hits one of the first inputs that its primary applies, which are traced.
-TEST_P(KilledPrimaryTest, MachineFailuresInDifferentInputsOfOnePlayerRemoveNoPlayer) {
-  start_inputs();
-  std::set<InputSequence> failure_sequences{60, 61, 62, 63, 64, 65, 66};
-  int failure_count = 0;
-  should_fail = [&](const InputContext* input) {
-    // A simulated process still finishes the tick in which it has failed.
-    const bool fails = count_stopped_nodes() == failure_count && input != nullptr &&
-                       input->player == 3 && failure_sequences.erase(input->sequence) != 0;
-    failure_count += fails ? 1 : 0;
-    return fails;
-  };
-  cluster->run_for(15s);
-  EXPECT_EQ(count_stopped_nodes(), 7);
-  EXPECT_EQ(count_events(NodeEventKind::kGameCrashed), 0);
-  EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount);
+TEST_P(KilledPrimaryTest, FatalInputsOfAllPlayersAbortOnlyTheMatch) {
+  send_crash_commands(kPlayerCount, 0s);
+  EXPECT_EQ(count_crashes(), 3);
+  EXPECT_GE(count_clients(DisconnectReason::kMatchAborted), kPlayerCount - 2);
 }
 
-TEST_P(KilledPrimaryTest, MachineFailuresInTheStepAfterTheSameInputsRemoveNoPlayer) {
+TEST_P(KilledPrimaryTest, KillInTheStepAfterInputsRemovesNoPlayer) {
   start_inputs();
   cluster->run_for(1s);
   bool has_input = false;
+  int kill_count = 0;
   should_fail = [&](const InputContext* input) {
-    return std::exchange(has_input, input != nullptr) && input == nullptr &&
-           count_stopped_nodes() < 7;
+    return std::exchange(has_input, input != nullptr) && input == nullptr && kill_count++ < 2;
   };
   cluster->run_for(15s);
-  EXPECT_EQ(count_stopped_nodes(), 7);
-  EXPECT_EQ(count_events(NodeEventKind::kGameCrashed), 0);
+  EXPECT_EQ(count_crashes(), 2);
   EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount);
 }
 
-class CrashingPlayersKnownIssueTest : public KilledPrimaryTest {};
-
-TEST_P(CrashingPlayersKnownIssueTest, InputThatGetsItsProcessKilledCostsAtMostThreeNodes) {
-  send_crash_commands(1, 0s);
-  ASSERT_GT(count_stopped_nodes(), 0);
-  expect_known_failure([&] { EXPECT_LE(count_stopped_nodes(), 3); });
-}
-
-TEST_P(CrashingPlayersKnownIssueTest, FatalInputsOfAllPlayersLeaveMostNodesRunning) {
-  send_crash_commands(kPlayerCount, 0s);
-  ASSERT_GT(count_stopped_nodes(), 0);
-  expect_known_failure([&] { EXPECT_LT(count_stopped_nodes(), kNodeCount / 2); });
-}
-
-TEST_P(CrashingPlayersKnownIssueTest, StepThatGetsItsProcessKilledLeavesMostNodesRunning) {
+TEST_P(KilledPrimaryTest, StepThatAlwaysGetsItsProcessKilledAbortsOnlyTheMatch) {
   should_fail = [](const InputContext* input) { return input == nullptr; };
   cluster->run_for(8s);
-  ASSERT_GT(count_stopped_nodes(), 0);
-  expect_known_failure([&] { EXPECT_LT(count_stopped_nodes(), kNodeCount / 2); });
+  EXPECT_EQ(count_crashes(), 3);
+  EXPECT_EQ(count_clients(DisconnectReason::kMatchAborted), kPlayerCount);
+  EXPECT_EQ(cluster->get_record("m").config.abort_cause, AbortCause::kGameCrash);
 }
 
-INSTANTIATE_TEST_SUITE_P(RestoreTimes, CrashingPlayersKnownIssueTest, testing::Values(0));
 INSTANTIATE_TEST_SUITE_P(RestoreTimes, CrashingPlayersTest, testing::Values(0, 200));
 INSTANTIATE_TEST_SUITE_P(RestoreTimes, KilledPrimaryTest, testing::Values(0, 200));
 

@@ -60,19 +60,19 @@ class FailoverKnownIssueTest : public ClusterTest {
   MatchSummary match;
 };
 
-TEST_F(FailoverKnownIssueTest, FaultOfOneMatchLeavesItsNodeRunning) {
+using FailoverAfterGameCrashTest = FailoverKnownIssueTest;
+
+TEST_F(FailoverAfterGameCrashTest, FaultOfOneMatchLeavesItsNodeRunning) {
   start_playing();
-  const int exit_count = crash_game();
-  ASSERT_LE(exit_count, 1);
-  expect_known_failure([&] { EXPECT_EQ(exit_count, 0); });
+  EXPECT_EQ(crash_game(), 0);
+  EXPECT_EQ(players.back().get_client().get_disconnect_reason(), DisconnectReason::kCrashedGame);
 }
 
-TEST_F(FailoverKnownIssueTest, CrashOfACutOffPrimaryCostsOneNode) {
+TEST_F(FailoverAfterGameCrashTest, CrashOfACutOffPrimaryCostsNoNode) {
   start_playing();
   get_node(match.primary).set_conditions({.blocks_cluster_output = true});
-  const int exit_count = crash_game();
-  ASSERT_THAT(exit_count, testing::AnyOf(1, 2));
-  expect_known_failure([&] { EXPECT_EQ(exit_count, 1); });
+  EXPECT_EQ(crash_game(), 0);
+  EXPECT_EQ(players.back().get_client().get_disconnect_reason(), DisconnectReason::kCrashedGame);
 }
 
 TEST_F(FailoverKnownIssueTest, PlayResumesIfThePrimaryFailsRightAfterADivergence) {

@@ -336,12 +336,12 @@ class CrashDuringPartitionTest : public FailoverTest {
 
 TEST_F(CrashDuringPartitionTest, PrimaryThatHasNoticedThePartitionDoesNotRunTheInput) {
   crash_isolated_primary(85ms);
-  EXPECT_TRUE(get_node(match.primary).is_running());
+  EXPECT_EQ(count_events(NodeEventKind::kGameCrashed), 1);
 }
 
-TEST_F(CrashDuringPartitionTest, OtherMatchesSurviveTheLossOfBothNodes) {
+TEST_F(CrashDuringPartitionTest, OtherMatchesSurviveTheCrashesOfBothPrimaries) {
   crash_isolated_primary(0ms);
-  ASSERT_FALSE(get_node(match.primary).is_running());
+  ASSERT_EQ(count_events(NodeEventKind::kGameCrashed), 2);
   for (SimulatedClient& player : players) {
     EXPECT_EQ(player.get_client().get_state(), ConnectionState::kConnected);
   }

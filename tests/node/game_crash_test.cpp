@@ -1,6 +1,5 @@
 // A game that crashes its process in create_match or restore.
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -23,18 +22,6 @@ class GameCrashTest : public ClusterTest {
     return count;
   }
 
-  // A process that is killed, for example for its memory use, reports nothing.
-  Status create_match_with_killed_loads() {
-    set_all_conditions(
-        {.crashes_game_load = true, .omits_crash_notices = true, .extra_load_cost = 2s});
-    cluster->get_node(0).set_conditions({.fails_game_load = true});  // It survives to respond.
-    Status status;
-    cluster->submit_request(0, CreateMatchRequest{make_test_spec("m")},
-                            [&](const ControlResponse& response) { status = response.status; });
-    cluster->run_for(60s);
-    return status;
-  }
-
   MatchSummary get_summary() {
     int index = 0;
     while (!cluster->get_node(index).is_running()) {
@@ -44,26 +31,29 @@ class GameCrashTest : public ClusterTest {
   }
 };
 
-TEST_F(GameCrashTest, LevelThatStartsToCrashCostsTwoNodesAndTheMatchPlaysOn) {
+TEST_F(GameCrashTest, LevelThatStartsToCrashCostsNoNodeAndTheMatchPlaysOn) {
   const MatchSummary match = create_match("m");
   set_all_conditions({.crashes_game_load = true});
   cluster->find_node(match.standbys[0].worker.node).kill();
   cluster->run_for(40s);
-  EXPECT_EQ(count_stopped_nodes(), 1 + 2);
-  EXPECT_EQ(count_events(NodeEventKind::kGameCrashed), 2 * 2);  // By each node, and by the primary.
+  EXPECT_EQ(count_stopped_nodes(), 1);
+  EXPECT_GT(count_events(NodeEventKind::kGameCrashed), 0);
   EXPECT_EQ(get_summary().phase, MatchPhase::kRunning);
   EXPECT_EQ(get_summary().standbys.size(), 1U);
 }
 
-TEST_F(GameCrashTest, NextPrimaryKeepsTheCrashCountAndAbortsWithoutAStandby) {
+TEST_F(GameCrashTest, LastStandbyTakesOverOnceTheLevelLoadsAgain) {
   const MatchSummary match = create_match("m");
   set_all_conditions({.crashes_game_load = true});
   cluster->find_node(match.standbys[0].worker.node).kill();
   cluster->run_for(2s);
   cluster->find_node(match.primary.worker.node).kill();
   cluster->run_for(12s);
-  EXPECT_EQ(count_stopped_nodes(), 2 + 2);
-  EXPECT_EQ(get_summary().phase, MatchPhase::kAborted);
+  set_all_conditions({});
+  cluster->run_for(2s);
+  EXPECT_EQ(count_stopped_nodes(), 2);
+  EXPECT_EQ(get_summary().phase, MatchPhase::kRunning);
+  EXPECT_GT(get_summary().term, match.term);
 }
 
 TEST_F(GameCrashTest, CrashOfOneNodeDoesNotKeepTheMatchFromItsStandby) {
@@ -74,7 +64,7 @@ TEST_F(GameCrashTest, CrashOfOneNodeDoesNotKeepTheMatchFromItsStandby) {
       cluster->run_until([&] { return count_events(NodeEventKind::kGameCrashed) > 0; }, 1s));
   set_all_conditions({});
   cluster->run_for(2s);
-  EXPECT_EQ(count_stopped_nodes(), 1 + 1);
+  EXPECT_EQ(count_stopped_nodes(), 1);
   EXPECT_EQ(get_summary().standbys.size(), 2U);
 }
 
@@ -111,16 +101,20 @@ TEST_F(GameCrashTest, CrashInTheLoadOfAReserveInstanceDoesNotAbortTheMatch) {
   EXPECT_EQ(get_summary().phase, MatchPhase::kRunning);
 }
 
-TEST_F(GameCrashTest, RestoreThatCrashesBothStandbysAbortsTheMatch) {
+TEST_F(GameCrashTest, RestoreThatCrashesEverywhereAbortsTheMatchOnlyAtAFailover) {
   set_all_conditions({.crashes_game_restore = true});
   create_match("m");  // Its standbys restore the game when it changes to input frames.
   cluster->run_for(4s);
-  EXPECT_EQ(count_stopped_nodes(), 2);
-  EXPECT_EQ(get_summary().phase, MatchPhase::kAborted);
-  EXPECT_EQ(get_summary().end_reason, "the game crashed 2 nodes in create_match or restore");
+  EXPECT_GT(count_events(NodeEventKind::kGameCrashed), 0);
+  ASSERT_EQ(get_summary().phase, MatchPhase::kRunning);
+  cluster->find_node(get_summary().primary.worker.node).kill();
+  cluster->run_for(4s);
+  EXPECT_EQ(count_stopped_nodes(), 1);
+  EXPECT_EQ(get_summary().end_reason,
+            "the game crashed 3 times in a row: the game's process was ended by SIGSEGV");
 }
 
-TEST_F(GameCrashTest, CreationWithSettingsThatLoadedBeforeCostsOneNode) {
+TEST_F(GameCrashTest, CreationWithSettingsThatLoadedBeforeCostsNoNode) {
   for (int index = 0; index < 2 * cluster->get_node_count(); ++index) {
     create_match("earlier-" + std::to_string(index));
   }
@@ -129,22 +123,40 @@ TEST_F(GameCrashTest, CreationWithSettingsThatLoadedBeforeCostsOneNode) {
   }
   set_all_conditions({.crashes_game_load = true});
   EXPECT_THAT(get_error(CreateMatchRequest{make_test_spec("m")}),
-              is_error(StatusCode::kInternal, "the game crashed node"));
+              is_error(StatusCode::kInternal, "the game's process was ended by SIGSEGV"));
   cluster->run_for(5s);
-  EXPECT_EQ(count_stopped_nodes(), 1);
+  EXPECT_EQ(count_stopped_nodes(), 0);
 }
 
-TEST_F(GameCrashTest, CreationWhoseLoadsAreKilledCostsTwoNodes) {
-  EXPECT_THAT(create_match_with_killed_loads(),
-              is_error(StatusCode::kUnavailable, "do not answer"));
-  EXPECT_EQ(count_stopped_nodes(), 2);
+TEST_F(GameCrashTest, CreationWhoseSlowLoadsCrashCostsNoNode) {
+  set_all_conditions({.crashes_game_load = true, .extra_load_cost = 2s});
+  cluster->get_node(0).set_conditions({.fails_game_load = true});
+  Status status;
+  cluster->submit_request(0, CreateMatchRequest{make_test_spec("m")},
+                          [&](const ControlResponse& response) { status = response.status; });
+  cluster->run_for(60s);
+  EXPECT_FALSE(status.is_ok());
+  EXPECT_GT(count_events(NodeEventKind::kGameCrashed), 0);
+  EXPECT_EQ(count_stopped_nodes(), 0);
 }
 
-using KilledLoadKnownIssueTest = GameCrashTest;
-
-TEST_F(KilledLoadKnownIssueTest, CreationWhoseLoadIsKilledCostsOneNode) {
-  ASSERT_FALSE(create_match_with_killed_loads().is_ok());
-  expect_known_failure([&] { EXPECT_EQ(count_stopped_nodes(), 1); });
+TEST_F(GameCrashTest, DrainCostsNoOtherNodeIfTheLevelCrashesEverywhere) {
+  cluster.reset();
+  game.create_match = [create_setup = game.create_match](const MatchInfo& info) {
+    Result<MatchSetup> setup = create_setup(info);
+    setup->is_deterministic = false;
+    return setup;
+  };
+  start_cluster({.cluster = {.node_count = 8}});
+  MatchSpec spec = make_test_spec("m");
+  spec.standby_count = 1;
+  const MatchSummary match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+  cluster->run_for(1s);
+  set_all_conditions({.crashes_game_load = true});
+  cluster->find_node(match.primary.worker.node).start_drain();
+  cluster->run_for(20s);
+  ASSERT_GT(count_events(NodeEventKind::kGameCrashed), 0);
+  EXPECT_LE(count_stopped_nodes(), 1);  // The drained one.
 }
 
 TEST_F(GameCrashTest, CrashOfACreationIsReportedByANodeThatKeepsRunning) {

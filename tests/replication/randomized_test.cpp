@@ -62,7 +62,8 @@ void inject_machine_fault(ReplicaCluster& cluster, bool may_kill, Duration durat
   };
   switch (cluster.random.draw_int(may_kill ? 0 : 2, 10)) {
     case 0:
-      cluster.random.draw_bool(0.5) ? cluster.crash_machine(index) : cluster.kill_machine(index);
+      std::ignore = cluster.random.draw_bool(0.5);  // Keeps the later draws of each seed.
+      cluster.kill_machine(index);
       cluster.schedule(duration, [&cluster, index] { cluster.restart_machine(index); });
       break;
     case 1:

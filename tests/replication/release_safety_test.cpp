@@ -65,29 +65,6 @@ TEST(SealTest, RequestOfAnEarlierRevisionSealsNothing) {
   EXPECT_EQ(match.config.term, config.term);
 }
 
-TEST(SharedMachineTest, TakeoverDoesNotListASpareBesideAStandbyThatReturns) {
-  RunningMatch match;
-  match.machines[match.get_witness_machine(1)].accepts_replicas = false;
-  const int peer_machine = match.get_standby_machine(1);
-  const int free_machine = match.get_witness_machine(0);
-  match.machines[free_machine].worker.machine = match.machines[peer_machine].worker.machine;
-  match.isolate_machine(peer_machine, true);
-  match.machines[peer_machine].can_reach_voters = false;
-  match.run_for(40ms);
-  match.crash_machine(0);
-  const auto has_spare = [&] {
-    return std::ranges::any_of(
-        match.hosts, [&](const auto& entry) { return entry.second->machine == free_machine; });
-  };
-  ASSERT_TRUE(match.run_until(has_spare, 1s));
-  match.pause_machine(free_machine, 30ms);
-  match.isolate_machine(peer_machine, false);
-
-  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged, 2s)) << match.describe_state();
-  ASSERT_EQ(match.config.standbys.size(), 1U);
-  EXPECT_EQ(match.get_standby_machine(0), peer_machine);
-}
-
 // Returns the replicated and the saved tick of a primary on the machine "a" that has one frame and
 // has not fsynced it. Standbys on `standby_machines` have fsynced it.
 std::pair<Tick, Tick> compute_watermarks(const std::vector<std::string>& standby_machines) {

@@ -1,7 +1,6 @@
 // Spares that are lost while they load, or that need long for their seed.
 #include "replication/messages.h"
 #include "replication/replica_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -32,29 +31,6 @@ int disturb_spares(RunningMatch& match, Duration duration,
   return static_cast<int>(spare_ids.size());
 }
 
-TEST(SpareTest, LoadThatKillsItsProcessWithoutANoticeCostsThreeNodes) {
-  RunningMatch match({.machine_count = 10});
-  match.options.game_load_time = 1s;
-  match.kill_machine(match.get_standby_machine(0));
-  std::vector<int> killed_machines;
-  const auto kill_machine = [&](int machine) {
-    killed_machines.push_back(machine);
-    match.kill_machine(machine);
-  };
-  EXPECT_EQ(disturb_spares(match, 10s, kill_machine), 3);
-  EXPECT_EQ(match.config.phase, MatchPhase::kRunning);
-
-  match.kill_machine(match.get_standby_machine(0));
-  match.run_for(11s);
-  // Only the restarts show that the processes have exited.
-  EXPECT_EQ(match.config.phase, MatchPhase::kRunning);
-  for (const int machine : killed_machines) {
-    match.restart_machine(machine);
-  }
-  match.run_for(200ms);
-  EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
-}
-
 TEST(SpareTest, AcknowledgementFromBeforeAPauseOfThePrimaryListsNoSpare) {
   RunningMatch match({.standby_count = 1});
   ReplicaId spare_id = 0;
@@ -76,7 +52,7 @@ TEST(SpareTest, AcknowledgementFromBeforeAPauseOfThePrimaryListsNoSpare) {
   EXPECT_TRUE(match.is_steady());
 }
 
-TEST(SpareKnownIssueTest, StandbyIsReplacedAfterUnrelatedFailuresOfThreeLoadingSpares) {
+TEST(SpareTest, StandbyIsReplacedAfterUnrelatedFailuresOfThreeLoadingSpares) {
   RunningMatch match({.machine_count = 10});
   match.options.game_load_time = 1s;
   match.kill_machine(match.get_standby_machine(0));
@@ -88,14 +64,14 @@ TEST(SpareKnownIssueTest, StandbyIsReplacedAfterUnrelatedFailuresOfThreeLoadingS
     }
   });
   ASSERT_EQ(kill_count, 3);
-  expect_known_failure([&] { EXPECT_TRUE(match.is_steady()); });
+  EXPECT_TRUE(match.is_steady());
 }
 
-TEST(SpareTest, SparesThatWereOnlyCutOffDoNotCountAsCrashes) {
+TEST(SpareTest, StandbyIsReplacedAfterItsSparesWereCutOff) {
   RunningMatch match({.machine_count = 10});
   match.options.game_load_time = 1s;
   match.kill_machine(match.get_standby_machine(0));
-  ASSERT_EQ(disturb_spares(match, 5s, [&](int machine) { match.isolate_machine(machine, true); }),
+  ASSERT_GE(disturb_spares(match, 5s, [&](int machine) { match.isolate_machine(machine, true); }),
             3);
   for (int machine = 0; machine < match.options.machine_count; ++machine) {
     match.isolate_machine(machine, false);

@@ -167,101 +167,18 @@ TEST(TakeoverTest, LivePrimaryReelectsItselfIfTheCandidatesDoNotFinish) {
   EXPECT_EQ(match.get_primary_machine(), 0);
 }
 
-TEST(TakeoverTest, CrashNoticeSkipsTheTimeoutAndReachesTheSuccessorThroughEitherStandby) {
+TEST(TakeoverTest, CrashOfTheGameHandsOverWithoutATimeoutAndReachesEverySuccessor) {
   RunningMatch match;
   match.run_for(5ms);
-  match.machines[0].unreachable_machines = {match.get_standby_machine(0)};
-  match.get_primary().replica.send_crash_notice(to_byte_span("player 7"));
-  match.kill_machine(0);
-  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
-  EXPECT_EQ(to_string_view(match.get_primary().replica.take_crash_notice().value()), "player 7");
-  EXPECT_FALSE(match.get_primary().replica.take_crash_notice());
+  Replica& primary = match.get_primary().replica;
+  const std::vector<GameCrash> crashes{{primary.get_last_tick(), 7}};
+  primary.request_crash_handover(crashes, match.now);
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged, 30ms));
+  EXPECT_EQ(match.get_primary().replica.get_config().game_crashes, crashes);
 
-  ASSERT_TRUE(match.wait_until_steady());
-  match.run_for(50ms);
-  match.get_primary().replica.send_crash_notice({});
   match.kill_machine(match.get_primary_machine());
-  EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 30ms));
-}
-
-TEST(TakeoverTest, CrashNoticeReachesASpareThatDoesNotKnowThatItIsListed) {
-  RunningMatch match({.standby_count = 1});
-  const ReplicaId old_standby = match.config.standbys[0].id;
-  match.kill_machine(match.get_standby_machine(0));
-  ASSERT_TRUE(match.run_until([&] { return match.config.standbys[0].id != old_standby; }, 1s));
-  ASSERT_NE(match.get_standby(0).replica.get_config().standbys, match.config.standbys);
-  match.get_primary().replica.send_crash_notice(to_byte_span("player 7"));
-  match.kill_machine(0);
   ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
-  EXPECT_TRUE(match.get_primary().replica.take_crash_notice());
-}
-
-TEST(TakeoverTest, CrashNoticeOfAReplacedPrimaryReachesItsSuccessorOnce) {
-  RunningMatch match;
-  Replica& replaced = match.get_primary().replica;
-  match.machines[0].can_receive = false;
-  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
-  for (const bool is_first_copy : {true, false}) {
-    replaced.send_crash_notice(to_byte_span("player 7"));
-    match.run_for(5ms);
-    EXPECT_EQ(match.get_primary().replica.take_crash_notice().has_value(), is_first_copy);
-  }
-}
-
-TEST(TakeoverTest, CrashNoticeSurvivesTheReelectionOfItsSender) {
-  RunningMatch match({.standby_count = 1});
-  const int standby_machine = match.get_standby_machine(0);
-  match.machines[0].can_send = false;
-  ASSERT_TRUE(match.wait_for_event(kTakeoverStarted));
-  match.machines[standby_machine].can_reach_voters = false;
-  match.machines[0].can_send = true;
-  ASSERT_TRUE(match.run_until([&] { return match.config.term == 2; }, 1s));
-  ASSERT_EQ(match.get_primary_machine(), 0);
-  match.get_primary().replica.send_crash_notice(to_byte_span("player 7"));
-  match.kill_machine(0);
-  match.machines[standby_machine].can_reach_voters = true;
-  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
-  EXPECT_TRUE(match.get_primary().replica.take_crash_notice());
-}
-
-TEST(TakeoverTest, ExitNoticeOfEitherMemberLetsTheLastStandbyTakeOver) {
-  for (const bool is_primary_crashing : {true, false}) {
-    RunningMatch match;
-    match.run_for(5ms);
-    const int standby_machine = match.get_standby_machine(0);
-    const ReplicaId survivor_id = match.config.standbys[1].id;
-    match.crash_machine(is_primary_crashing ? 0 : standby_machine);
-    match.kill_machine(is_primary_crashing ? standby_machine : 0);
-    ASSERT_TRUE(match.wait_for_event(kPrimaryChanged, 250ms)) << match.describe_state();
-    EXPECT_EQ(match.config.primary.id, survivor_id);
-    EXPECT_TRUE(match.wait_until_steady());
-  }
-}
-
-TEST(TakeoverTest, StandbysThatFindNoSpareAfterAnExitNoticeTakeOverOnceTheyReachEachOther) {
-  RunningMatch match({.machine_count = 3});
-  match.run_for(5ms);
-  match.crash_machine(0);
-  match.machines[1].unreachable_machines = {2};
-  match.machines[2].unreachable_machines = {1};
-  match.run_for(500ms);
-  match.machines[1].unreachable_machines = match.machines[2].unreachable_machines = {};
-  EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 200ms)) << match.describe_state();
-}
-
-TEST(TakeoverTest, StandbyThatLacksTicksOfAnExitNoticeDoesNotTakeOverAlone) {
-  for (const bool is_primary_crashing : {true, false}) {
-    RunningMatch match;
-    const int standby_machine = match.get_standby_machine(0);
-    match.machines[0].unreachable_machines = {match.get_standby_machine(1)};
-    match.run_for(40ms);
-    match.machines[0].unreachable_machines = {};
-    match.crash_machine(is_primary_crashing ? 0 : standby_machine);
-    match.kill_machine(is_primary_crashing ? standby_machine : 0);
-    match.run_for(11s);
-    EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
-    EXPECT_EQ(match.config.term, 1);
-  }
+  EXPECT_EQ(match.get_primary().replica.get_config().game_crashes, crashes);
 }
 
 TEST(TakeoverTest, PrimaryRunsNoTickWhileItsStandbysAreSealed) {

@@ -72,29 +72,5 @@ TEST(BackgroundThreadsTest, LongTaskThatKeepsItsPriorityIsNotLowered) {
   EXPECT_TRUE(BackgroundThreads::wait_for_all_tasks(60s));
 }
 
-TEST(BackgroundThreadsTest, ReportsTheWaitOfTasksThatShareACore) {
-  const WakeupEvent wakeup;
-  BackgroundThreads threads(wakeup);
-  std::atomic<bool> is_done = false;
-  const int core = sched_getcpu();
-  for (std::uint64_t task_id = 1; task_id <= 2; ++task_id) {
-    threads.start_task(task_id, [&is_done, core] {
-      cpu_set_t cores;
-      CPU_ZERO(&cores);
-      CPU_SET(core, &cores);
-      EXPECT_EQ(sched_setaffinity(0, sizeof cores, &cores), 0);
-      while (!is_done) {
-      }
-    });
-  }
-  const TimePoint deadline = read_monotonic_clock() + 60s;
-  while (threads.read_cpu_wait(1) < 20ms && read_monotonic_clock() < deadline) {
-    std::ignore = wakeup.wait_until(read_monotonic_clock() + 1ms);
-  }
-  EXPECT_GE(threads.read_cpu_wait(1), 20ms);
-  is_done = true;
-  EXPECT_TRUE(BackgroundThreads::wait_for_all_tasks(60s));
-}
-
 }  // namespace
 }  // namespace tickwire

@@ -8,7 +8,6 @@
 #include "local_cluster/report_file_reader.h"
 #include "local_cluster/restartable_process.h"
 #include "runtime/process/report_file.h"
-#include "runtime/system/signals.h"
 #include "support/namespace_fixture.h"
 
 namespace tickwire::test {
@@ -67,58 +66,6 @@ TEST_F(ProcessTest, ReportReaderWaitsForTheRestOfAPartialReport) {
   }
   ASSERT_EQ(reports.size(), 2);
   EXPECT_EQ(reports[1].events.at(0).detail, "detail");
-}
-
-// The volatile condition keeps the compiler from removing the recursion.
-std::size_t overflow_stack(std::size_t depth) {
-  volatile char frame[4096] = {1};
-  return frame[0] == 0 ? depth : overflow_stack(depth + 1) + frame[depth % sizeof frame];
-}
-
-void crash_with_handler(const std::function<void()>& crash) {
-  const ThreadCrashHandler handler([] { std::fputs("crash notice\n", stderr); });
-  crash();
-}
-
-TEST(CrashHandlerDeathTest, RunsBeforeTheProcessEndsEvenWithoutStack) {
-  EXPECT_DEATH(crash_with_handler([] { overflow_stack(0); }), "crash notice");
-  EXPECT_EXIT(crash_with_handler([] { std::abort(); }), testing::KilledBySignal(SIGABRT),
-              "crash notice");
-}
-
-TEST(CrashHandlerDeathTest, RunsIfItsThreadCallsExit) {
-  EXPECT_EXIT(crash_with_handler([] { std::exit(0); }), testing::KilledBySignal(SIGABRT),
-              "crash notice");
-  EXPECT_EXIT(crash_with_handler([] { std::quick_exit(0); }), testing::KilledBySignal(SIGABRT),
-              "crash notice");
-}
-
-void fork_child_that_exits() {
-  const pid_t pid = fork();
-  if (pid == 0) {
-    std::quick_exit(7);
-  }
-  int status = 0;
-  waitpid(pid, &status, 0);
-  _exit(WIFEXITED(status) ? WEXITSTATUS(status) : 1);
-}
-
-TEST(CrashHandlerDeathTest, IgnoresAnExitAfterItsDestructionOrInAForkedChild) {
-  EXPECT_EXIT((crash_with_handler([] {}), std::exit(7)), testing::ExitedWithCode(7), "");
-  EXPECT_EXIT(crash_with_handler(fork_child_that_exits), testing::ExitedWithCode(7), "");
-}
-
-TEST_F(ProcessTest, RaisedFatalSignalEndsTheFirstProcessOfAContainer) {
-  if (is_in_test_namespaces()) {
-    ASSERT_EQ(getpid(), 1);
-    crash_with_handler([] { std::raise(SIGSEGV); });
-    return;
-  }
-  if (!can_create_namespaces("-rpf")) {
-    GTEST_SKIP() << "user and PID namespaces are not available";
-  }
-  EXPECT_THAT(run_test_in_namespaces("-rp", get_path("log")), testing::Optional(testing::Ne(0)));
-  EXPECT_THAT(*read_file(get_path("log")), testing::HasSubstr("crash notice"));
 }
 
 }  // namespace

@@ -6,23 +6,7 @@
 namespace tickwire::test {
 namespace {
 
-TEST(ThreadLimitTest, BackgroundTaskRunsOnceAThreadCanStart) {
-  const WakeupEvent wakeup;
-  BackgroundThreads threads(wakeup);
-  std::atomic<int> run_count = 0;
-  {
-    const ThreadStartFailure failure;
-    threads.start_task(
-        1, [&] { ++run_count; }, /*keeps_priority=*/false, read_monotonic_clock() + 1h);
-    std::this_thread::sleep_for(BackgroundThreads::kStartRetryInterval);
-    EXPECT_THAT(threads.poll_tasks(), testing::IsEmpty());
-  }
-  EXPECT_TRUE(wait_until([&] { return !threads.poll_tasks().empty(); }));
-  EXPECT_TRUE(BackgroundThreads::wait_for_all_tasks(kTestTimeout));
-  EXPECT_EQ(run_count, 1);
-}
-
-TEST(ThreadLimitTest, TasksWithoutADeadlineRunWhileNoThreadCanStart) {
+TEST(ThreadLimitTest, BackgroundTasksRunWhileNoThreadCanStart) {
   const WakeupEvent wakeup;
   BackgroundThreads threads(wakeup);
   const ThreadStartFailure failure;
@@ -32,16 +16,6 @@ TEST(ThreadLimitTest, TasksWithoutADeadlineRunWhileNoThreadCanStart) {
   EXPECT_TRUE(BackgroundThreads::wait_for_all_tasks(kTestTimeout));
   EXPECT_EQ(run_count, 2);
   EXPECT_THAT(threads.poll_tasks(), testing::ElementsAre(1, 2));
-}
-
-TEST(ThreadLimitTest, BackgroundTaskCompletesWithoutRunningAtItsStartDeadline) {
-  const WakeupEvent wakeup;
-  BackgroundThreads threads(wakeup);
-  const ThreadStartFailure failure;
-  threads.start_task(
-      1, [] { ADD_FAILURE() << "the task ran"; }, /*keeps_priority=*/false, read_monotonic_clock());
-  EXPECT_THAT(threads.poll_tasks(), testing::ElementsAre(1));
-  EXPECT_TRUE(BackgroundThreads::wait_for_all_tasks(kTestTimeout));
 }
 
 TEST(ThreadLimitTest, ResolverReportsTheCauseAndKeepsKnownAddresses) {

@@ -651,43 +651,28 @@ TEST_F(DirectorTest, UnacknowledgedInputsFailTheDrain) {
   EXPECT_THAT(finish_run().failures, ElementsAre(HasSubstr("unacknowledged inputs")));
 }
 
-TEST_F(DirectorTest, GameCrashExplainsTheExitOfOneNodeOnly) {
+TEST_F(DirectorTest, GameCrashExplainsNoExitOfANode) {
   start_run(kKillPrimary, {"fault.action=game_crash"});
   run_until(3s);
-  director->handle_node_exit(0, now);
+  report_event(0, NodeEventKind::kGameCrashed, "SIGSEGV");
   director->handle_node_exit(3, now);
 
   EXPECT_EQ(list_commands<CrashGame>().size(), 1);
   EXPECT_THAT(finish_run().failures, ElementsAre(HasSubstr("node-3 exited")));
 }
 
-TEST_F(DirectorTest, LossBetweenNodesExplainsNoSecondExitAfterAGameCrash) {
-  start_run(kKillPrimary, {"fault.action=game_crash", "cluster.link_loss_percent=1"});
-  run_until(3s);
-  director->handle_node_exit(0, now);
-  director->handle_node_exit(1, now);
+TEST_F(DirectorTest, GameCrashWithoutAFaultFails) {
+  start_run(kKillPrimary);
+  run_until(1500ms);
+  report_event(0, NodeEventKind::kGameCrashed, "SIGSEGV");
 
-  EXPECT_THAT(finish_run().failures, ElementsAre(StartsWith("node-1 exited")));
-}
-
-TEST_F(DirectorTest, SecondExitIsAKnownIssueOnlyAfterAFaultAtTheTimeOfTheFirst) {
-  start_run(
-      "fault = [{at_s = 2, action = 'game_crash'}, {at_s = 2, action = 'isolate', duration_s = "
-      "0.2}]");
-  run_until(2100ms);
-  director->handle_node_exit(0, now);
-  run_until(4s);
-  director->handle_node_exit(1, now);
-  director->handle_node_exit(2, now);
-
-  EXPECT_THAT(finish_run().failures, ElementsAre(StartsWith("known issue CrashOfACutOffPrimary"),
-                                                 StartsWith("node-2 exited")));
+  EXPECT_THAT(finish_run().failures, Contains(StartsWith("the game of match-0 crashed")));
 }
 
 TEST_F(DirectorTest, GameCrashDoesNotExplainAnAbort) {
   start_run(kKillPrimary, {"fault.action=game_crash"});
   run_until(3s);
-  director->handle_node_exit(0, now);
+  report_event(0, NodeEventKind::kGameCrashed, "SIGSEGV");
   report_event(1, NodeEventKind::kMatchAborted, "lost");
 
   EXPECT_THAT(finish_run().failures, Contains(StartsWith("match-0 aborted")));

@@ -106,9 +106,8 @@ class ClusterTest : public DirectoryTest {
     api.emplace(cluster->get_api_client_options());
   }
 
-  // Call before `start_cluster` if a node is to crash or to exit while it is stalled. It then joins
-  // no thread, and may allocate for its exit notices in a signal handler, under a timer that ends
-  // the process. ThreadSanitizer still reports data races.
+  // Call before `start_cluster` if a node is to exit while it is stalled. It then joins no
+  // thread. ThreadSanitizer still reports data races.
   static void allow_abrupt_exit() {
     // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread reads the environment yet.
     setenv("TSAN_OPTIONS", "report_thread_leaks=0:report_signal_unsafe=0", 1);

@@ -262,16 +262,6 @@ class ReplicaCluster {
     std::erase_if(voters, [&](const auto& entry) { return entry.second->machine == machine; });
   }
 
-  // Kills the machine as a crash of the game does.
-  void crash_machine(int machine) {
-    for (const auto& [id, host] : hosts) {
-      if (host->machine == machine) {
-        host->replica.send_exit_notice();
-      }
-    }
-    kill_machine(machine);
-  }
-
   void restart_machine(int machine) {
     kill_machine(machine);
     machines[machine].is_up = true;

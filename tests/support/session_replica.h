@@ -33,6 +33,7 @@ class SessionIo : public WorkerIo {
   void send_local_message(std::size_t /*index*/, LocalMessage /*message*/) override {
     refuse_call();
   }
+  std::unique_ptr<GameProcess> start_game_process(std::uint64_t /*id*/) override { refuse_call(); }
   void record_tick_delay(TickStage /*stage*/, Duration /*delay*/) override { refuse_call(); }
   void record_work(WorkKind /*kind*/, std::size_t /*count*/) override { refuse_call(); }
 

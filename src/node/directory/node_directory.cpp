@@ -1,7 +1,6 @@
 #include "node/directory/node_directory.h"
 
 #include "journal/archive_store.h"
-#include "node/directory/crash_report.h"
 #include "node/directory/key_monitor.h"
 #include "node/directory/machine_traffic.h"
 #include "node/directory/node_announcer.h"
@@ -54,7 +53,6 @@ class NodeDirectory::Implementation {
                        set_state(state_);
                      }),
         machine_traffic_(context) {
-    serve_crash_reports(context);
     serve_health_requests(context, [this] { return is_ready(); });
     subscribe_to_workers();
     table_.merge_record(own_record_, context.get_now());

@@ -6,7 +6,7 @@
 
 namespace tickwire {
 
-// Also serves the node's health requests and crash reports, and checks its cluster keys.
+// Also serves the node's health requests, and checks its cluster keys.
 class NodeDirectory {
  public:
   // `context` is the control plane's, and must outlive the directory. Construct it before anything

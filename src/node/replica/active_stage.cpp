@@ -13,6 +13,7 @@ constexpr Duration kStandbySlack = 30ms;
 constexpr Duration kMaxCatchUpLead = 10ms;
 // Without a standby or a working disk, an abort frame is never saved.
 constexpr Duration kAbortSaveTimeout = 1s;
+constexpr int kStallNoticeCount = 10;  // Per failure timeout, at most.
 
 AbortCause to_abort_cause(MatchAbort::Cause cause) {
   switch (cause) {
@@ -38,7 +39,28 @@ ActiveStage::ActiveStage(const ReplicaContext& context, const ClientGateway& gat
         context_.poll_replica();
       }) {}
 
+// The replica may wait for the saved state to seed a spare, and frames may wait for a restore.
+void ActiveStage::poll_game() {
+  const bool was_busy = game_.is_busy();
+  const std::optional<GameCrashReport> crash = game_.poll();
+  const Match& match = runner_.get_match();
+  replica_.set_tick_running(pipeline_.is_leading() && game_.is_tick_started());
+  if (crash && pipeline_.is_leading() && !match.is_over() && !match.get_abort()) {
+    if (std::optional<MatchAbort> abort = crash_handler_.handle_crash(*crash)) {
+      abort_match(*std::move(abort));
+    }
+  } else if (crash) {
+    context_.report_event(NodeEventKind::kGameCrashed, crash->cause.get_message());
+    follower_.handle_crash(crash->cause);
+  } else if (was_busy && !game_.is_busy()) {
+    batch_.start();
+    replica_.set_game_outdated(game_.is_outdated());
+    replica_.handle_timeout(context_.get_now());
+  }
+}
+
 void ActiveStage::poll() {
+  poll_game();
   journal_new_frames();
   trimmer_.poll(replica_.get_saved_tick());
   if (trimmer_.awaits_simulation()) {
@@ -79,20 +101,44 @@ void ActiveStage::journal_new_frames() {
 
 void ActiveStage::update_leadership() {
   const Match& match = runner_.get_match();
-  const bool may_lead = pipeline_.is_leading() || !match.is_game_outdated() || match.get_abort();
+  const bool may_lead = pipeline_.is_leading() || !game_.is_outdated() || match.get_abort() ||
+                        (match.is_over() && game_.is_lost());
   const bool is_new_term = may_lead && pipeline_.update_leadership();
   if (!pipeline_.is_leading()) {
     abort_deadline_ = kNever;
   } else if (match.get_abort()) {
     abort_deadline_ = is_new_term ? context_.get_now() + kAbortSaveTimeout : abort_deadline_;
     poll_abort_frame();
-  } else if (std::optional<MatchAbort> abort = crash_handler_.poll_notices(is_new_term)) {
-    abort_match(*std::move(abort));
-  } else if (match.is_game_unused() && replica_.can_append_frame()) {
-    follower_.restore_game(/*requires_equal_bytes=*/false);
+  } else if (match.has_failed()) {
+    abort_on_error(match.get_error());
+  } else if (game_.is_unused() && !game_.is_busy() && replica_.can_append_frame() &&
+             crash_handler_.may_restore_game()) {
+    game_.start_restore(/*requires_equal_bytes=*/false);
+    replica_.set_game_outdated(true);
   }
-  if (follower_.is_restoring_game()) {
-    replica_.send_stall_notice();  // A successor would have to restore its game too.
+  if (!match.has_failed() && !match.is_over() && !match.get_abort()) {
+    if (std::optional<MatchAbort> abort = crash_handler_.poll_lost_game()) {
+      abort_match(*std::move(abort));
+    }
+  }
+  report_stall();
+}
+
+// A successor would have to restore its game too, or would stall in the same tick.
+void ActiveStage::report_stall() {
+  const TimePoint now = context_.get_now();
+  const Duration interval = context_.worker.options.failure_timeout / kStallNoticeCount;
+  const bool is_stalled =
+      game_.is_restoring() ||
+      (pipeline_.is_leading() && !game_.is_ready() && !game_.has_tick_outputs() &&
+       !runner_.get_match().get_abort() && !runner_.get_match().is_over());
+  if (!is_stalled) {
+    stall_notice_time_ = kNever;
+  } else if (stall_notice_time_ == kNever) {
+    stall_notice_time_ = now + interval;
+  } else if (now >= stall_notice_time_) {
+    stall_notice_time_ = now + interval;
+    replica_.send_stall_notice();
   }
 }
 
@@ -139,6 +185,9 @@ MatchTask ActiveStage::select_next_task(TimePoint timer_deadline) {
   if (deadline <= now) {
     return timeout;
   }
+  if (game_.has_due_request()) {
+    return {Kind::kGameRequest, now, tick_time};
+  }
   const TimePoint batch_time = batch_.poll_simulation_time(
       has_unsimulated_frame() ? replica_.get_last_tick() - runner_.get_tick() : 0, now);
   const auto limit_lead = [&](TimePoint time) {
@@ -149,14 +198,20 @@ MatchTask ActiveStage::select_next_task(TimePoint timer_deadline) {
     const TimePoint priority_time = role == ReplicaRole::kPrimary
                                         ? tick_time
                                         : tick_time + StandbyBatch::kMaxDelay + kStandbySlack;
-    if (const TimePoint due_time = role == ReplicaRole::kStandby ? std::max(batch_time, now) : now;
+    if (const TimePoint due_time = role == ReplicaRole::kStandby && !game_.has_tick_outputs()
+                                       ? std::max(batch_time, now)
+                                       : now;
         due_time < deadline) {
       return {Kind::kSimulate, due_time, std::min(deadline, limit_lead(priority_time))};
     }
-  } else if (pipeline_.is_leading() && !follower_.is_restoring_game() &&
-             !runner_.get_match().get_abort() && replica_.can_append_frame() &&
-             tick_time < deadline) {
-    return {Kind::kTick, tick_time, limit_lead(tick_time)};
+  } else if (pipeline_.is_leading() && !runner_.get_match().get_abort() &&
+             replica_.can_append_frame()) {
+    if (game_.has_tick_outputs()) {
+      return {Kind::kFinishTick, now, tick_time};
+    }
+    if (game_.is_ready() && !runner_.get_match().has_failed() && tick_time < deadline) {
+      return {Kind::kTick, tick_time, limit_lead(tick_time)};
+    }
   }
   return timeout;
 }
@@ -165,11 +220,18 @@ std::optional<TaskWork> ActiveStage::run_task(MatchTask::Kind kind) {
   switch (kind) {
     case MatchTask::Kind::kTick:
       runner_.get_frame_kind_policy().record_divergence(replica_.get_diverged_tick());
-      abort_on_error(run_primary_tick());
-      return TaskWork{Activity::kPrimaryTick, 1};
-    case MatchTask::Kind::kSimulate:
+      pipeline_.start_tick(crash_handler_.get_crashes());
+      return game_.has_tick_outputs() ? finish_tick() : TaskWork{Activity::kPrimaryTick, 0};
+    case MatchTask::Kind::kFinishTick:
+      return finish_tick();
+    case MatchTask::Kind::kGameRequest:
+      game_.start_request();
+      return std::nullopt;
+    case MatchTask::Kind::kSimulate: {
+      const Duration concurrent_time = game_.has_tick_outputs() ? game_.get_concurrent_time() : 0s;
       follower_.apply_next_frame();
-      return TaskWork{Activity::kStandbyTick, 1};
+      return TaskWork{Activity::kStandbyTick, game_.is_tick_started() ? 0U : 1U, concurrent_time};
+    }
     case MatchTask::Kind::kEncode: {
       const Result<std::size_t> snapshot_count = pipeline_.encode_snapshots();
       abort_on_error(snapshot_count.get_status());
@@ -186,14 +248,11 @@ std::optional<TaskWork> ActiveStage::run_task(MatchTask::Kind kind) {
   }
 }
 
-Status ActiveStage::run_primary_tick() {
-  if (!replica_.is_next_tick_traced()) {
-    return pipeline_.run_tick();
-  }
-  runner_.set_execution_observer([this] { crash_handler_.send_execution_notice(); });
-  Status status = pipeline_.run_tick();
-  runner_.set_execution_observer({});
-  return status;
+TaskWork ActiveStage::finish_tick() {
+  const Duration concurrent_time = game_.get_concurrent_time();
+  replica_.set_tick_running(false);
+  abort_on_error(pipeline_.finish_tick());
+  return {Activity::kPrimaryTick, 1, concurrent_time};
 }
 
 void ActiveStage::abort_on_error(const Status& status) {
@@ -228,9 +287,6 @@ bool ActiveStage::handle_durable_records(std::uint64_t durable_record_count) {
 // An empty seed is refused by the standby, and reported there.
 void ActiveStage::create_seed(ReplicaId spare_id) {
   const Match& match = runner_.get_match();
-  if (match.has_failed()) {
-    return;  // The match is about to be aborted or handed over.
-  }
   // A candidate's seed would otherwise include every event that it has in memory.
   runner_.get_sessions().assume_hinted_progress();
   context_.worker.io.record_work(WorkKind::kCheckpoint, 1);

@@ -42,25 +42,31 @@ class ActiveStage {
   void add_history_source(const WorkerEndpoint& worker);
 
   [[nodiscard]] bool has_unsimulated_frame() const { return follower_.has_applicable_frame(); }
+  // True while the game is running a frame that another replica has produced.
+  [[nodiscard]] bool is_simulating_frame() const {
+    return game_.is_tick_started() && runner_.get_tick() < replica_.get_last_tick();
+  }
   // True for a primary whose ticks have recently been replicated.
   [[nodiscard]] bool is_replicating() const {
     return pipeline_.is_replicating() && !follower_.has_failed();
   }
   FrameFollower& get_follower() { return follower_; }
   PrimaryPipeline& get_pipeline() { return pipeline_; }
-  CrashHandler& get_crash_handler() { return crash_handler_; }
 
  private:
   void journal_new_frames();
   void update_leadership();
   void poll_abort_frame();
   void propose_abort(const MatchAbort& abort);
-  Status run_primary_tick();
+  void poll_game();
+  void report_stall();
+  TaskWork finish_tick();
   void abort_on_error(const Status& status);
 
   const ReplicaContext& context_;
   Replica& replica_ = context_.replica;
   MatchRunner& runner_;
+  MatchGame& game_ = runner_.get_game();
   PrimaryPipeline pipeline_;
   FrameFollower follower_;
   LogTrimmer trimmer_{context_.worker, runner_};
@@ -69,7 +75,8 @@ class ActiveStage {
   std::optional<HistoryFetcher> history_fetcher_;     // Until the older events are durable.
   std::map<ReplicaId, BackgroundHandle> seed_tasks_;  // Keyed by the spare's id.
   Revision known_revision_ = 0;
-  TimePoint simulation_time_;  // When the last tick or frame finished running.
+  TimePoint stall_notice_time_ = kNever;  // Of the next one, while this primary waits for its game.
+  TimePoint simulation_time_;             // When the last tick or frame finished running.
   // While this primary waits for its abort frame to be saved: when it proposes the abort anyway.
   TimePoint abort_deadline_ = kNever;
 };

@@ -25,6 +25,12 @@ class ClosingStage {
     }
   }
 
+  void poll() {
+    if (final_frame_fetcher_) {
+      final_frame_fetcher_->poll();
+    }
+  }
+
  private:
   std::optional<FinalFrameFetcher> final_frame_fetcher_;
 };

@@ -1,59 +1,75 @@
 #include "node/replica/crash_handler.h"
 
+#include "node/services/control.h"
+
 namespace tickwire {
+namespace {
 
-void CrashHandler::send_crash_notice() {
-  const Match& match = runner_.get_match();
-  context_.replica.send_crash_notice(
-      history_.make_notice(make_crash_notice(match, has_restore_crashed_), match,
-                           context_.replica.get_replicated_tick()));
+// Crashes are in a row unless the match has simulated this much time between them.
+constexpr Duration kCrashWindow = 10s;
+constexpr Duration kHandoverTimeout = 500ms;
+
+}  // namespace
+
+const std::vector<GameCrash>& CrashHandler::get_crashes() const {
+  const auto get_order = [](const std::vector<GameCrash>& crashes) {
+    return std::pair(crashes.empty() ? 0 : crashes.back().tick, crashes.size());
+  };
+  const std::vector<GameCrash>& recorded = context_.replica.get_config().game_crashes;
+  return get_order(recorded) >= get_order(crashes_) ? recorded : crashes_;
 }
 
-// The notice must leave the process before the game continues.
-void CrashHandler::send_execution_notice() {
-  if (const auto notice =
-          input_tracer_.make_notice(runner_.get_match(), runner_.get_tick() + 1, history_,
-                                    context_.replica.get_replicated_tick())) {
-    context_.replica.send_execution_notice(*notice);
-    context_.worker.link.flush(context_.worker.io.get_peer_sink());
-    context_.worker.io.flush_peer_output();
-  }
-}
-
-std::optional<MatchAbort> CrashHandler::poll_notices(bool is_new_term) {
-  const auto presumed_notice =
-      is_new_term ? input_tracer_.start_term(context_.replica.take_last_execution_notice(),
-                                             runner_.get_match().get_seat_table())
-                  : std::nullopt;
-  if (const auto notice = context_.replica.take_crash_notice()) {
-    return handle_crash_notice(*notice, /*is_late=*/!is_new_term);
-  }
-  return presumed_notice ? handle_crash_notice(*presumed_notice, /*is_late=*/false) : std::nullopt;
-}
-
-// A notice that `is_late` comes from a primary that had been replaced. It may have crashed on ticks
-// that never became part of the match, so the match goes on.
-std::optional<MatchAbort> CrashHandler::handle_crash_notice(ByteSpan notice, bool is_late) {
+std::optional<MatchAbort> CrashHandler::handle_crash(const GameCrashReport& report) {
+  const Tick tick = runner_.get_tick();
   const SeatTable& seats = runner_.get_match().get_seat_table();
-  const CrashHistory::Verdict verdict = history_.handle_notice(notice, runner_.get_match());
-  for (const PlayerIndex player : verdict.evicted_players) {
-    runner_.evict_player(player);
+  const bool is_evicted = seats.is_occupied(report.player) && !runner_.is_joining(report.player);
+  std::string detail = report.cause.get_message();
+  if (is_evicted) {
+    detail += fmt::format(R"(; evicting player "{}")", seats.get_seat(report.player).player_id);
   }
-  const auto [kind, player] = verdict.cause;
-  if (verdict.is_budget_exhausted && !is_late) {
-    std::string reason = fmt::format("the game crashed {} primaries in a row in players' inputs",
-                                     CrashHistory::kMaxEvictionCount + 1);
-    context_.report_event(NodeEventKind::kGameCrashed, reason);
-    return MatchAbort{MatchAbort::Cause::kGameCrash, std::move(reason)};
+  context_.report_event(NodeEventKind::kGameCrashed, detail);
+
+  std::vector<GameCrash> crashes = get_crashes();
+  const auto window_tick_count = static_cast<Tick>(kCrashWindow * context_.spec.tick_rate / 1s);
+  if (!crashes.empty() && tick > crashes.back().tick + window_tick_count) {
+    crashes.clear();
   }
-  if (kind == CrashCause::Kind::kPlayer) {
-    context_.report_event(NodeEventKind::kGameCrashed,
-                          fmt::format(R"(evicting player "{}")", seats.get_seat(player).player_id));
-  } else if (kind == CrashCause::Kind::kUnknown && !is_late) {
-    context_.report_event(NodeEventKind::kGameCrashed, "no seated player was executing");
-    return MatchAbort{MatchAbort::Cause::kGameCrash, "the game crashed its primary"};
+  // One more crash in a row probably has its cause in the match's state, and not in a player.
+  if (crashes.size() >= kMaxGameCrashCount) {
+    return MatchAbort{MatchAbort::Cause::kGameCrash,
+                      fmt::format("the game crashed {} times in a row: {}", crashes.size() + 1,
+                                  report.cause.get_message())};
+  }
+  if (runner_.get_game().is_lost() && context_.spec.standby_count == 0) {
+    return MatchAbort{MatchAbort::Cause::kGameCrash,
+                      fmt::format("the game crashed, and the match has no standby: {}",
+                                  report.cause.get_message())};
+  }
+  crashes.push_back({tick, is_evicted ? report.player : kNoPlayer});
+  crashes_ = std::move(crashes);
+  crash_time_ = context_.get_now();
+  context_.replica.request_crash_handover(crashes_, crash_time_);
+  return std::nullopt;
+}
+
+// A standby that could take the match may still be loading its game.
+std::optional<MatchAbort> CrashHandler::poll_lost_game() {
+  const TimePoint now = context_.get_now();
+  if (!runner_.get_game().is_lost() || context_.replica.get_role() != ReplicaRole::kPrimary) {
+    loss_time_ = kNever;
+  } else if (loss_time_ == kNever) {
+    loss_time_ = now;
+    context_.replica.request_crash_handover(get_crashes(), now);
+  } else if (now - loss_time_ >= kMaxGameLoadTime) {
+    return MatchAbort{MatchAbort::Cause::kGameCrash,
+                      "the game crashed, and no standby could take the match"};
   }
   return std::nullopt;
+}
+
+bool CrashHandler::may_restore_game() const {
+  return context_.get_now() - kHandoverTimeout >= crash_time_ ||
+         !context_.replica.has_promotable_standby();
 }
 
 }  // namespace tickwire

@@ -1,37 +1,35 @@
-// Attributes the crashes of a match's primaries: sends this replica's notices, and acts on those of
-// the primaries that it has replaced.
+// Decides how a match continues after the game of its primary has crashed.
 #pragma once
 
-#include "node/replica/input_tracer.h"
 #include "node/replica/match_runner.h"
 #include "node/replica/replica_context.h"
 
 namespace tickwire {
 
+// The interrupted tick was never replicated. A standby with a loaded game, or else this replica
+// with a new instance, runs that tick number again, without the player that the game was handling.
 class CrashHandler {
  public:
   // Both references must outlive the handler.
   CrashHandler(const ReplicaContext& context, MatchRunner& runner)
       : context_(context), runner_(runner) {}
 
-  void record_restore_crash() { has_restore_crashed_ = true; }
-  // May run in a signal handler.
-  void send_crash_notice();
-  // Call before each part of a traced tick.
-  void send_execution_notice();
+  // Both are for the primary, and return the abort if the match cannot continue. Call the second
+  // whenever the replica may have changed.
+  std::optional<MatchAbort> handle_crash(const GameCrashReport& report);
+  std::optional<MatchAbort> poll_lost_game();
 
-  // Call whenever a leading replica may have changed. Evicts the players whose inputs have crashed
-  // the game, and returns the abort if no eviction can save the match.
-  std::optional<MatchAbort> poll_notices(bool is_new_term);
+  // False while a standby is about to take the match.
+  [[nodiscard]] bool may_restore_game() const;
+  // The latest crashes in a row, of this primary and of earlier ones.
+  [[nodiscard]] const std::vector<GameCrash>& get_crashes() const;
 
  private:
-  std::optional<MatchAbort> handle_crash_notice(ByteSpan notice, bool is_late);
-
   const ReplicaContext& context_;
   MatchRunner& runner_;
-  CrashHistory history_;
-  InputTracer input_tracer_;
-  bool has_restore_crashed_ = false;
+  std::vector<GameCrash> crashes_;
+  TimePoint crash_time_ = TimePoint::min();
+  TimePoint loss_time_ = kNever;  // Since when MatchGame::is_lost holds.
 };
 
 }  // namespace tickwire

@@ -53,7 +53,22 @@ void FinalFrameFetcher::handle_response(const Result<ReadFinalLogRequest::Respon
   } else {
     sources_.erase(sources_.begin());
   }
-  if (apply_frames() && !runner_.get_match().is_over() && !sources_.empty() &&
+  continue_fetch();
+}
+
+void FinalFrameFetcher::poll() {
+  if (is_awaiting_game_) {
+    continue_fetch();
+  }
+}
+
+void FinalFrameFetcher::continue_fetch() {
+  const bool is_valid = apply_frames();
+  is_awaiting_game_ = is_valid && runner_.get_tick() < log_.get_last_tick();
+  if (is_awaiting_game_) {
+    return;
+  }
+  if (is_valid && !runner_.get_match().is_over() && !sources_.empty() &&
       context_.get_now() < timeout_time_) {
     send_request();
   } else {
@@ -64,10 +79,19 @@ void FinalFrameFetcher::handle_response(const Result<ReadFinalLogRequest::Respon
 bool FinalFrameFetcher::apply_frames() {
   while (runner_.get_tick() < log_.get_last_tick()) {
     const ByteSpan frame = log_.get_frame(runner_.get_tick() + 1);
-    const bool needs_game = peek_frame(frame).value_or(FrameHeader()).kind == FrameKind::kInput;
-    if ((needs_game && runner_.get_match().is_game_outdated()) ||
-        !runner_.apply_frame(frame).is_ok()) {
-      return false;
+    const FrameKind kind = peek_frame(frame).value_or(FrameHeader()).kind;
+    MatchGame& game = runner_.get_game();
+    std::ignore = game.poll();
+    if (runner_.can_apply_frame(kind)) {
+      if (!runner_.apply_frame(frame).is_ok()) {
+        return false;
+      }
+    } else if (game.has_due_request()) {
+      game.start_request();
+    } else if (game.is_unused() && !game.is_busy()) {
+      game.start_restore(/*requires_equal_bytes=*/true);
+    } else {
+      return game.is_busy();
     }
   }
   return true;

@@ -28,9 +28,13 @@ class FinalFrameFetcher {
   FinalFrameFetcher(WorkerContext& context, const Replica& replica, MatchRunner& runner,
                     std::function<void()> handle_close);
 
+  // Call after any activity of the game.
+  void poll();
+
  private:
   void send_request();
   void handle_response(const Result<ReadFinalLogRequest::Response>& response);
+  void continue_fetch();
   // Returns false if a frame does not fit the match.
   bool apply_frames();
   void close_sessions();
@@ -42,6 +46,7 @@ class FinalFrameFetcher {
   Tick last_tick_;
   std::vector<ReplicaEndpoint> sources_;  // The first is asked next.
   TimePoint timeout_time_;
+  bool is_awaiting_game_ = false;
   // Callbacks hold a weak reference, because they may outlive this object.
   std::shared_ptr<FinalFrameFetcher*> self_ = std::make_shared<FinalFrameFetcher*>(this);
 };

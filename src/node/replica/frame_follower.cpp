@@ -6,14 +6,9 @@ namespace tickwire {
 namespace {
 
 constexpr int kProbeChecksPerSecond = 15;
+constexpr int kMaxCrashCount = 3;
 
 }  // namespace
-
-FrameFollower::~FrameFollower() {
-  if (reserve_game_) {
-    context_.background.destroy(std::move(reserve_game_));
-  }
-}
 
 void FrameFollower::poll() {
   if (has_failed_) {
@@ -24,38 +19,38 @@ void FrameFollower::poll() {
     ++*search_tick_;
   }
   if (reserve_game_ && needs_unused_game()) {
-    handle_loaded_game(*std::exchange(reserve_game_, std::nullopt));
+    handle_loaded_game(std::move(reserve_game_));
   }
   if (!loader_.is_loading() && (needs_unused_game() || needs_reserve_game())) {
     has_started_reserve_load_ |= !needs_unused_game();
-    loader_.start_load([this](Result<MatchSetup> setup) {
-      handle_loaded_game(std::move(setup));
+    loader_.start_load([this](LoadedGame game) {
+      handle_loaded_game(std::move(game));
       notify_change();
     });
   }
-  if (runner_.get_match().is_game_unused() && is_input_frame_next()) {
-    restore_game(/*requires_equal_bytes=*/true);
+  if (game_.is_unused() && !game_.is_busy() && runner_.get_match().has_saved_state() &&
+      is_input_frame_next()) {
+    game_.start_restore(/*requires_equal_bytes=*/true);
+  }
+  replica_.set_game_outdated(game_.is_outdated());
+}
+
+// An instance that keeps crashing on an input frame is no longer needed after the full state.
+void FrameFollower::handle_crash(const Status& cause) {
+  if (++crash_count_ < kMaxCrashCount || has_failed_) {
+    return;
+  }
+  crash_count_ = 0;
+  if (is_input_frame_next()) {
+    runner_.fail_match(cause);
+  } else {
+    report_load_failure(cause);
   }
 }
 
-void FrameFollower::restore_game(bool requires_equal_bytes) {
-  if (has_failed_ || !runner_.get_match().is_game_unused()) {
-    return;
-  }
-  is_restoring_game_ = true;
-  loader_.restore_game(
-      runner_.detach_game(), requires_equal_bytes,
-      [this, tick = runner_.get_tick()](Result<std::unique_ptr<Game>> game) {
-        is_restoring_game_ = false;
-        if (tick == runner_.get_tick() && !search_tick_ && !has_failed_) {
-          runner_.attach_game(game.is_ok() ? std::move(*game) : nullptr, game.get_status());
-        } else if (game.is_ok()) {
-          context_.background.destroy(*std::move(game));  // Another primary has continued.
-        }
-        replica_.set_game_outdated(runner_.get_match().is_game_outdated());
-        notify_change();
-      });
-  replica_.set_game_outdated(true);
+void FrameFollower::report_load_failure(const Status& error) {
+  has_load_failed_ = true;  // Until it is replaced, its disk still saves the match's events.
+  replica_.set_game_failed(error.get_message(), context_.get_now());
 }
 
 // The handler may destroy this object, so a copy of it is called.
@@ -76,11 +71,13 @@ bool FrameFollower::is_input_frame_next() const {
 bool FrameFollower::needs_unused_game() const {
   const Match& match = runner_.get_match();
   const ReplicaRole role = replica_.get_role();
-  return !has_load_failed_ && match.can_replace_game() && !match.is_game_unused() &&
-         (match.is_game_outdated() || !is_input_frame_next()) &&
-         (role == ReplicaRole::kStandby ||
-          (role == ReplicaRole::kFinished && is_input_frame_next()) ||
-          (role == ReplicaRole::kPrimary && match.is_game_outdated()));
+  if (has_load_failed_ || !match.has_saved_state() || game_.is_unused() || game_.is_busy()) {
+    return false;
+  }
+  if (game_.is_outdated()) {
+    return role == ReplicaRole::kStandby || role == ReplicaRole::kPrimary || (role == ReplicaRole::kFinished && is_input_frame_next());
+  }
+  return role == ReplicaRole::kStandby && match.can_replace_game() && !is_input_frame_next();
 }
 
 // After a handover this replica is the only standby, and could not take over during a load. A
@@ -89,41 +86,38 @@ bool FrameFollower::needs_reserve_game() const {
   const Match& match = runner_.get_match();
   const ReplicaRole role = replica_.get_role();
   return match.get_spec().standby_count == 1 && !has_started_reserve_load_ &&
-         (role == ReplicaRole::kPrimary || role == ReplicaRole::kCreating) &&
-         !match.is_game_unused() && (!match.is_deterministic() || match.has_diverged());
+         (role == ReplicaRole::kPrimary || role == ReplicaRole::kCreating) && !game_.is_unused() &&
+         (!match.is_deterministic() || match.has_diverged());
 }
 
-void FrameFollower::handle_loaded_game(Result<MatchSetup> setup) {
-  const bool is_needed = !has_failed_ && needs_unused_game();
-  if (is_needed && !setup.is_ok()) {
-    has_load_failed_ = true;  // Until it is replaced, its disk still saves the match's events.
-    replica_.set_game_failed(setup.get_status().get_message(), context_.get_now());
-  } else if (is_needed && setup->capacities != runner_.get_match().get_capacities()) {
+void FrameFollower::handle_loaded_game(LoadedGame game) {
+  if (has_failed_ || !needs_unused_game()) {
+    if (game.is_ok() && has_started_reserve_load_) {
+      reserve_game_ = *std::move(game);
+    }
+  } else if (!game.is_ok()) {
+    report_load_failure(game.get_status());
+  } else if ((*game)->traits.get_capacities() != runner_.get_match().get_capacities()) {
     stop_following();
     replica_.set_diverged("create_match returned other MatchSetup::capacities than on the primary",
                           context_.get_now());
-  } else if (is_needed) {
-    *setup = runner_.replace_game(std::move(*setup));
+  } else {
+    game_.set_instance(*std::move(game));
     has_started_reserve_load_ = false;
     report_progress();
-  } else if (setup.is_ok() && has_started_reserve_load_) {
-    reserve_game_ = *std::move(setup);
-    return;
-  }
-  if (setup.is_ok() && setup->game) {
-    context_.background.destroy(*std::move(setup));
   }
 }
 
 bool FrameFollower::has_applicable_frame() const {
   const Tick tick = search_tick_.value_or(runner_.get_tick() + 1);
   return !has_failed_ && tick <= replica_.get_last_tick() &&
-         (!runner_.get_match().is_game_outdated() || get_frame_kind(tick) != FrameKind::kInput);
+         runner_.can_apply_frame(get_frame_kind(tick));
 }
 
 void FrameFollower::apply_next_frame() {
   const Match& match = runner_.get_match();
   const std::uint64_t seat_change_count = match.get_seat_table().get_change_count();
+  const Tick previous_tick = runner_.get_tick();
   const bool is_recovery = search_tick_.has_value();
   const Status status = is_recovery
                             ? recover_state()
@@ -138,6 +132,10 @@ void FrameFollower::apply_next_frame() {
     }
     return;
   }
+  if (runner_.get_tick() == previous_tick) {
+    return;
+  }
+  crash_count_ = game_.is_current() ? 0 : crash_count_;
   report_progress();
   if (runner_.get_tick() % (match.get_spec().tick_rate / kProbeChecksPerSecond) == 0 ||
       match.get_seat_table().get_change_count() != seat_change_count) {
@@ -157,7 +155,7 @@ Status FrameFollower::recover_state() {
 
 void FrameFollower::report_progress() {
   if (!has_failed_ && !search_tick_) {
-    replica_.set_game_outdated(runner_.get_match().is_game_outdated());
+    replica_.set_game_outdated(game_.is_outdated());
     replica_.set_simulated_tick(runner_.get_tick(), context_.get_now());
   }
 }

@@ -10,8 +10,7 @@ namespace tickwire {
 
 class FrameFollower {
  public:
-  // The references must outlive this object. `handle_change` runs after a game has been loaded
-  // or restored.
+  // The references must outlive this object. `handle_change` runs after a game has been loaded.
   FrameFollower(WorkerContext& context, Replica& replica, MatchRunner& runner, GameLoader& loader,
                 std::function<void()> handle_change)
       : context_(context),
@@ -19,18 +18,13 @@ class FrameFollower {
         runner_(runner),
         loader_(loader),
         handle_change_(std::move(handle_change)) {}
-  FrameFollower(const FrameFollower&) = delete;
-  FrameFollower& operator=(const FrameFollower&) = delete;
-  ~FrameFollower();
 
   // Call whenever the replica may have changed.
   void poll();
   // Installs the instance if the match needs one. Requires that the replica has its seed.
-  void handle_loaded_game(Result<MatchSetup> setup);
-  // Starts Game::restore on another thread, unless the game has run. The replica must be about to
-  // simulate a tick.
-  void restore_game(bool requires_equal_bytes);
-  [[nodiscard]] bool is_restoring_game() const { return is_restoring_game_; }
+  void handle_loaded_game(LoadedGame game);
+  // For a replica that does not lead.
+  void handle_crash(const Status& cause);
   // True if `apply_next_frame` would advance the match.
   [[nodiscard]] bool has_applicable_frame() const;
   void apply_next_frame();
@@ -51,19 +45,21 @@ class FrameFollower {
   void notify_change() const;
   Status recover_state();
   void report_progress();
+  void report_load_failure(const Status& error);
   void stop_following();
 
   WorkerContext& context_;
   Replica& replica_;
   MatchRunner& runner_;
+  MatchGame& game_ = runner_.get_game();
   GameLoader& loader_;
   std::function<void()> handle_change_;
   // Set from a divergence until the recovery: the last tick that was searched for a full state.
   std::optional<Tick> search_tick_;
   // An unused instance that a primary with one standby keeps for the time after its handover.
-  std::optional<MatchSetup> reserve_game_;
+  std::unique_ptr<GameInstance> reserve_game_;
   bool has_started_reserve_load_ = false;
-  bool is_restoring_game_ = false;
+  int crash_count_ = 0;  // Since the game last simulated a tick.
   bool has_load_failed_ = false;
   bool has_failed_ = false;
   std::vector<Bytes> frames_at_failure_;  // A copy, because the log drops these frames.

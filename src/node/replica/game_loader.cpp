@@ -1,99 +1,125 @@
 #include "node/replica/game_loader.h"
 
-#include "match/match_setup.h"
+#include "common/error.h"
 #include "node/placement/placement_calls.h"
 #include "node/services/control.h"
 
 namespace tickwire {
 
-template <class Value, class Task>
-void GameLoader::run_task(BackgroundWork kind, Task task, Callback<Result<Value>> callback) {
-  const Callback<Result<Value>> finish = [this,
-                                          callback = std::move(callback)](Result<Value> result) {
-    handle_.reset();
-    callback(std::move(result));
-  };
-  handle_ = context_.background.submit(kind, std::move(task), finish);
-  schedule_timeout(context_.get_now(), kMaxGameLoadTime, finish);
+void GameLoader::cancel() {
+  instance_.reset();
+  handle_.reset();
 }
 
-// A load runs at the lowest thread priority, so the timeout excludes its wait for a core. Otherwise
-// a loaded machine would cancel and restart loads that are making progress.
-void GameLoader::schedule_timeout(TimePoint start_time, Duration delay,
-                                  const Callback<Status>& fail) {
-  context_.scheduler.run_after(delay, [=, this, handle = std::weak_ptr(handle_)] {
-    if (handle.expired()) {
+void GameLoader::call_game(const GameRequest& request, Callback<Result<ByteSpan>> callback) {
+  instance_->set_handler([this, callback = std::move(callback)] {
+    instance_->set_handler({});
+    if (instance_->has_response()) {
+      callback(instance_->take_response(/*term=*/0));
       return;
     }
-    const Duration elapsed =
-        context_.get_now() - start_time - context_.io.read_background_cpu_wait(*handle_);
-    if (elapsed < kMaxGameLoadTime) {
-      schedule_timeout(start_time, std::max<Duration>(kMaxGameLoadTime - elapsed, 1s), fail);
+    const Status crash = instance_->get_crash();
+    context_.io.report_event({.kind = NodeEventKind::kGameCrashed,
+                              .time = context_.get_now(),
+                              .match_id = spec_.match_id,
+                              .detail = crash.get_message()});
+    callback(crash);
+  });
+  instance_->start_slow_request(request);
+}
+
+void GameLoader::load_instance(Callback<Status> callback) {
+  cancel();
+  start_time_ = context_.get_now();
+  instance_ = std::make_unique<GameInstance>(context_, spec_.match_id);
+  call_game(LoadGameRequest{spec_}, [this,
+                                     callback = std::move(callback)](const Result<ByteSpan>& body) {
+    GameTraits& traits = instance_->traits;
+    if (!body.is_ok()) {
+      callback(body.get_status());
+    } else if (!deserialize(*body, traits) || traits.relevance > GameTraits::Relevance::kCustom) {
+      callback(make_invalid_response_error("MatchSetup"));
+    } else if (traits.schema_hash != context_.schema_hash) {
+      callback(
+          make_error(StatusCode::kFailedPrecondition,
+                     "the game's process has the schema hash {:016x}, but its node has {:016x}",
+                     traits.schema_hash, context_.schema_hash));
     } else {
-      fail(make_error(StatusCode::kInternal, "the game did not return within {} s",
-                      kMaxGameLoadTime / 1s));
+      callback({});
     }
   });
 }
 
-template <class Value>
-Callback<Result<Value>> GameLoader::add_failure_report(Callback<Result<Value>> callback) {
-  return [this, callback = std::move(callback),
-          start_time = context_.get_now()](Result<Value> result) {
-    if (!result.is_ok()) {
-      // Only a slow failure lowers this worker's placement rank. A fast one delays a placement
-      // little, and may be caused by the match's parameters.
-      if (context_.get_now() - start_time > kLoadProgressInterval) {
-        context_.load_failure_end_time = context_.get_now() + kMaxGameLoadTime;
-      }
-      const Status& error = result.get_status();
-      context_.io.report_event({.kind = NodeEventKind::kGameLoadFailed,
-                                .time = context_.get_now(),
-                                .match_id = spec_.match_id,
-                                .detail = error.get_message()});
-      result = make_error(error.get_code(), R"(the game failed to load on node "{}": {})",
-                          context_.options.endpoint.node, error.get_message());
+Status GameLoader::report_failure(const Status& error) {
+  instance_.reset();
+  // Only a slow failure lowers this worker's placement rank. A fast one delays a placement little,
+  // and may be caused by the match's parameters.
+  if (context_.get_now() - start_time_ > kLoadProgressInterval) {
+    context_.load_failure_end_time = context_.get_now() + kMaxGameLoadTime;
+  }
+  context_.io.report_event({.kind = NodeEventKind::kGameLoadFailed,
+                            .time = context_.get_now(),
+                            .match_id = spec_.match_id,
+                            .detail = error.get_message()});
+  return make_error(error.get_code(), R"(the game failed to load on node "{}": {})",
+                    context_.options.endpoint.node, error.get_message());
+}
+
+void GameLoader::start_load(Callback<LoadedGame> callback) {
+  load_instance([this, callback = std::move(callback)](const Status& status) {
+    callback(status.is_ok() ? LoadedGame(std::move(instance_)) : report_failure(status));
+  });
+}
+
+void GameLoader::start_match(StartCallback callback) {
+  load_instance([this, callback = std::move(callback)](const Status& status) {
+    if (!status.is_ok()) {
+      callback(report_failure(status), nullptr);
+      return;
     }
-    callback(std::move(result));
-  };
+    call_game(StartGameRequest{}, [this, callback](const Result<ByteSpan>& body) {
+      if (body.is_ok()) {
+        create_match(*body, callback);
+      } else {
+        callback(report_failure(body.get_status()), nullptr);
+      }
+    });
+  });
 }
 
-void GameLoader::start_load(Callback<Result<MatchSetup>> callback) {
-  run_task(
-      BackgroundWork::kGameLoad,
-      [&game = context_.game, spec = spec_] { return create_match_setup(game, spec); },
-      add_failure_report(std::move(callback)));
-}
-
-void GameLoader::start_match(Callback<Result<LoadedMatch>> callback) {
-  const auto start = [&game = context_.game, spec = spec_]() -> Result<LoadedMatch> {
-    Result<std::unique_ptr<Match>> match = Match::create(game, spec);
+void GameLoader::create_match(ByteSpan outputs, StartCallback callback) {
+  auto create = [&game = context_.game, spec = spec_, traits = instance_->traits,
+                 body = Bytes(outputs.begin(), outputs.end())]() -> Result<LoadedMatch> {
+    TickOutputs decoded;
+    TICKWIRE_RETURN_IF_ERROR(read_tick_outputs(body, decoded));
+    Result<std::unique_ptr<Match>> match =
+        Match::create(game, spec, traits.to_setup(make_whole_world_rule()), decoded);
     TICKWIRE_RETURN_IF_ERROR(match);
     Result<Bytes> checkpoint = (*match)->save_checkpoint();
     TICKWIRE_RETURN_IF_ERROR(checkpoint);
     return LoadedMatch{*std::move(match), *std::move(checkpoint)};
   };
-  run_task(BackgroundWork::kGameLoad, start, add_failure_report(std::move(callback)));
-}
-
-void GameLoader::restore_game(DetachedGame detached, bool requires_equal_bytes,
-                              Callback<Result<std::unique_ptr<Game>>> callback) {
-  auto restore = [detached = std::move(detached),
-                  requires_equal_bytes]() mutable -> Result<std::unique_ptr<Game>> {
-    TICKWIRE_RETURN_IF_ERROR(restore_game_instance(*detached.game, detached.world, detached.saved,
-                                                   requires_equal_bytes));
-    return std::move(detached.game);
-  };
-  run_task(BackgroundWork::kGameRestore, std::move(restore), std::move(callback));
+  handle_ = context_.background.submit(
+      BackgroundWork::kCheckpoint, std::move(create),
+      [this, callback = std::move(callback)](Result<LoadedMatch> loaded) {
+        handle_.reset();
+        if (!loaded.is_ok()) {
+          loaded = report_failure(loaded.get_status());
+        }
+        callback(std::move(loaded), std::move(instance_));
+      });
 }
 
 void GameLoader::load_seed(Bytes seed, Tick tick, Callback<Result<LoadedMatch>> callback) {
-  run_task(
+  handle_ = context_.background.submit(
       BackgroundWork::kCheckpoint,
       [&game = context_.game, spec = spec_, seed = std::move(seed), tick] {
         return decode_seed(game, spec, seed, tick);
       },
-      std::move(callback));
+      [this, callback = std::move(callback)](Result<LoadedMatch> loaded) {
+        handle_.reset();
+        callback(std::move(loaded));
+      });
 }
 
 }  // namespace tickwire

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "node/directory/crash_report.h"
-
 namespace tickwire {
 namespace {
 
@@ -44,12 +42,12 @@ HostedMatch::HostedMatch(const ReplicaServices& services, const ReplicaDescripti
 }
 
 void HostedMatch::load_game() {
-  loader_.start_load([this](Result<MatchSetup> setup) {
-    replica_.finish_game_load(setup.get_status(), worker_.get_now());
+  loader_.start_load([this](LoadedGame game) {
+    replica_.finish_game_load(game.get_status(), worker_.get_now());
     if (ActiveStage* const active = find_active_stage()) {
-      active->get_follower().handle_loaded_game(std::move(setup));
-    } else if (setup.is_ok()) {
-      std::get<LoadingStage>(stage_).unused_game = std::move(*setup);
+      active->get_follower().handle_loaded_game(std::move(game));
+    } else if (game.is_ok()) {
+      std::get<LoadingStage>(stage_).unused_game = *std::move(game);
     } else {
       seed_loader_.cancel();
     }
@@ -66,9 +64,9 @@ void HostedMatch::load_match() {
   if (is_closed()) {
     return;
   }
-  loader_.start_match([this](Result<LoadedMatch> loaded) {
+  loader_.start_match([this](Result<LoadedMatch> loaded, std::unique_ptr<GameInstance> game) {
     if (loaded.is_ok()) {
-      start_active_stage(std::move(*loaded));
+      start_active_stage(std::move(*loaded), std::move(game));
     } else {
       creation_->record_load_failure();
     }
@@ -87,7 +85,7 @@ void HostedMatch::await_creation(Callback<HostReplicaResponse> callback) {
 
 void HostedMatch::load_seed(Bytes seed, Tick tick) {
   seed_loader_.load_seed(std::move(seed), tick, [this](Result<LoadedMatch> loaded) {
-    std::optional<MatchSetup> game;
+    std::unique_ptr<GameInstance> game;
     if (loaded.is_ok()) {
       game = std::move(std::get<LoadingStage>(stage_).unused_game);
       start_active_stage(std::move(*loaded));
@@ -98,7 +96,7 @@ void HostedMatch::load_seed(Bytes seed, Tick tick) {
     replica_.set_game_outdated(true);
     replica_.finish_seed_load(loaded.get_status(), worker_.get_now());
     if (game) {
-      find_active_stage()->get_follower().handle_loaded_game(*std::move(game));
+      find_active_stage()->get_follower().handle_loaded_game(std::move(game));
     }
     if (runner_ && !runner_->get_events().has_history()) {
       find_active_stage()->start_history_fetch(seeder_machine_);
@@ -107,9 +105,13 @@ void HostedMatch::load_seed(Bytes seed, Tick tick) {
   });
 }
 
-void HostedMatch::start_active_stage(LoadedMatch loaded) {
+void HostedMatch::start_active_stage(LoadedMatch loaded,
+                                     std::unique_ptr<GameInstance> started_game) {
   runner_ = std::make_unique<MatchRunner>(worker_, services_.gateway, id_, std::move(loaded.match),
-                                          loaded.checkpoint);
+                                          loaded.checkpoint, context_.poll_replica);
+  if (started_game) {
+    runner_->get_game().set_instance(std::move(started_game), /*is_started=*/true);
+  }
   runner_->get_sessions().set_snapshot_rate_limit(snapshot_rate_limit_);
   stage_.emplace<ActiveStage>(context_, services_.gateway, *runner_, loader_);
   worker_.io.record_work(WorkKind::kCheckpoint, 1);
@@ -120,9 +122,6 @@ void HostedMatch::close() {
   seed_loader_.cancel();
   ActiveStage* const active = find_active_stage();
   if (active == nullptr) {
-    if (std::optional<MatchSetup>& game = std::get<LoadingStage>(stage_).unused_game) {
-      worker_.background.destroy(std::move(game));
-    }
     stage_.emplace<DiscardedStage>();
   } else if (replica_.get_role() == ReplicaRole::kDiscarded) {
     runner_->get_backend_queue().cancel_requests();
@@ -158,22 +157,21 @@ void HostedMatch::write_outbox_file(ActiveStage& active) {
 }
 
 void HostedMatch::poll_replica() {
-  for (std::string& detail : replica_.take_load_crash_reports()) {
-    context_.report_event(NodeEventKind::kGameCrashed, std::move(detail));
-  }
   if (creation_ && creation_->poll_outcome()) {
     creation_.reset();
   }
   ActiveStage* const active = find_active_stage();
   if (active != nullptr) {
     active->poll();
+  } else if (auto* const closing = std::get_if<ClosingStage>(&stage_)) {
+    closing->poll();
   }
   // The copy of a finished match is made from the state after its last frame. The clients need that
   // state too if the primary fails now, even if it takes the rest of a load.
   const bool is_catching_up =
       replica_.get_role() == ReplicaRole::kFinished && active != nullptr &&
-      (active->has_unsimulated_frame() ||
-       (loader_.is_loading() && runner_->get_tick() < replica_.get_last_tick() &&
+      (active->has_unsimulated_frame() || active->is_simulating_frame() ||
+       ((loader_.is_loading() || runner_->get_game().is_busy()) && runner_->get_tick() < replica_.get_last_tick() &&
         replica_.get_config().phase == MatchPhase::kEnded && count_replicated_sessions() > 0));
   if (!is_closed() && !is_active() && !is_catching_up) {
     close();
@@ -297,42 +295,6 @@ void HostedMatch::set_snapshot_rate_limit(int snapshots_per_second) {
 void HostedMatch::add_history_source(const WorkerEndpoint& worker) {
   if (ActiveStage* const active = find_active_stage()) {
     active->add_history_source(worker);
-  }
-}
-
-void HostedMatch::handle_background_crash(std::uint64_t task_id) {
-  if (!loader_.is_running_task(task_id)) {
-    return;
-  }
-  ActiveStage* const active = find_active_stage();
-  const bool is_restore = active != nullptr && active->get_follower().is_restoring_game();
-  const Status error =
-      make_error(StatusCode::kInternal, R"(the game crashed node "{}" in {})",
-                 worker_.options.endpoint.node, is_restore ? "restore" : "create_match or start");
-  context_.report_event(NodeEventKind::kGameCrashed, error.get_message());
-  // This process exits before its counter is scraped, so another node must report the crash too.
-  // The match does not need a primary's reserve instance, so a crash in its load aborts nothing.
-  if (replica_.get_role() == ReplicaRole::kPrimary && is_restore) {
-    active->get_crash_handler().record_restore_crash();
-  } else if (is_primary()) {
-    send_crash_report(worker_, spec_.match_id, error.get_message());
-  } else {
-    replica_.set_load_crashed();
-  }
-  if (creation_) {
-    creation_->fail_placements(error);
-  }
-}
-
-void HostedMatch::send_crash_notice() {
-  if (ActiveStage* const active = find_active_stage()) {
-    active->get_crash_handler().send_crash_notice();
-  }
-}
-
-void HostedMatch::send_stall_notice() {
-  if (runner_ && runner_->get_match().is_executing()) {
-    replica_.send_stall_notice();
   }
 }
 

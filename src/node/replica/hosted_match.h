@@ -75,11 +75,6 @@ class HostedMatch final : private ReplicaHost {
   void set_snapshot_rate_limit(int snapshots_per_second);
   // `worker` has an outbox file of this match, with events that this replica may lack.
   void add_history_source(const WorkerEndpoint& worker);
-  void handle_background_crash(std::uint64_t task_id);
-  // These three may run in a signal handler.
-  void send_crash_notice();
-  void send_stall_notice();
-  void send_exit_notice() { replica_.send_exit_notice(); }
 
   // Returns the runner if this is a primary whose ticks have recently been replicated, so that it
   // may answer for the match.
@@ -123,7 +118,7 @@ class HostedMatch final : private ReplicaHost {
  private:
   // Until the seed has been loaded.
   struct LoadingStage {
-    std::optional<MatchSetup> unused_game;  // From the end of `load_game` on.
+    std::unique_ptr<GameInstance> unused_game;  // From the end of `load_game` on.
   };
   struct DiscardedStage {};
 
@@ -133,6 +128,7 @@ class HostedMatch final : private ReplicaHost {
   void find_witness(const WitnessRequest& request, WitnessCallback callback) override;
   ZoneSizes get_zone_sizes() override { return services_.witness_placer.get_zone_sizes(); }
   void register_match(const MatchRecord& record, RegistrationCallback callback) override;
+  bool request_seed_state() override { return runner_->get_game().request_saved_state(); }
   void create_seed(ReplicaId spare_id) override;
   void load_seed(Bytes seed, Tick tick) override;
   void handle_hints(ByteSpan hints, Tick tick) override;
@@ -150,7 +146,7 @@ class HostedMatch final : private ReplicaHost {
   WallTime get_wall_time() override { return worker_.io.get_wall_time(); }
   Duration measure_send_delay() override { return worker_.io.read_clock() - worker_.get_now(); }
 
-  void start_active_stage(LoadedMatch loaded);
+  void start_active_stage(LoadedMatch loaded, std::unique_ptr<GameInstance> started_game = nullptr);
   void close();
   void write_outbox_file(ActiveStage& active);
   ActiveStage* find_active_stage() { return std::get_if<ActiveStage>(&stage_); }

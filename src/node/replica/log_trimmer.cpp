@@ -41,7 +41,7 @@ void LogTrimmer::poll(Tick saved_tick) {
   if (attempt_->history_end < end && !may_keep_history) {
     copy_history(end);
   } else if (runner_.get_tick() == runner_.get_journal().get_last_tick() &&
-             now >= context_.next_trim_time) {
+             now >= context_.next_trim_time && runner_.get_game().request_saved_state()) {
     append_checkpoint();
   }
 }

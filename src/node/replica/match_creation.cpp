@@ -57,10 +57,6 @@ void MatchCreation::add_callback(Callback<HostReplicaResponse> callback) {
   callbacks_.push_back(std::move(callback));
 }
 
-void MatchCreation::fail_placements(const Status& error) {
-  answer_callbacks({.outcome = Outcome::kFailed, .status = error});
-}
-
 bool MatchCreation::poll_outcome() {
   Replica& replica = context_.replica;
   if (replica.get_role() == ReplicaRole::kCreating) {

@@ -14,8 +14,6 @@ class MatchCreation {
 
   void add_callback(Callback<HostReplicaResponse> callback);
   void record_load_failure() { has_load_failed_ = true; }
-  // Ends the placements with `error`. After a failed load they would try further nodes.
-  void fail_placements(const Status& error);
 
   // Call whenever the replica may have changed. Returns true once all callbacks have the outcome.
   bool poll_outcome();

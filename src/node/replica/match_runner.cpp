@@ -1,7 +1,7 @@
 #include "node/replica/match_runner.h"
 
+#include "common/error.h"
 #include "match/match_id.h"
-#include "node/replica/game_log_events.h"
 
 namespace tickwire {
 
@@ -14,70 +14,126 @@ bool is_match_unused(const Match& match, Tick tick) {
 }
 
 MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, ReplicaId replica_id,
-                         std::unique_ptr<Match> match, ByteSpan checkpoint)
+                         std::unique_ptr<Match> match, ByteSpan checkpoint,
+                         std::function<void()> handle_game_activity)
     : context_(context),
       match_(match.release(), {&context.background}),
       sessions_(gateway, *match_, replica_id, context.get_now()),
+      game_(context, *match_, sessions_, std::move(handle_game_activity)),
       events_(context, replica_id, *match_),
       journal_(context, replica_id),
       tick_(match_->get_tick()) {
-  match_->set_crash_hook(context.options.crash_hook);
-  report_game_log(context, *match_);
   journal_.append_start(checkpoint, tick_, !events_.has_history());
 }
 
-Status MatchRunner::produce_frame(Term term, bool is_catching_up) {
-  auto& [frame, frame_bytes, hints] = context_.scratch;
-  frame.reset(tick_ + 1, term);
-  frame.is_catching_up = is_catching_up;
+void MatchRunner::fill_frame(Frame& frame) {
   frame_kind_policy_.select_kind(frame);
-  // Removals come first, so that they cannot hit a player who takes the seat in the same frame.
-  for (const PlayerIndex player : evicted_players_) {
-    frame.seat_changes.push_back({.kind = SeatChange::Kind::kLeave,
-                                  .player = player,
-                                  .leave_reason = LeaveReason::kCrashedGame});
-  }
-  evicted_players_.clear();
   backend_queue_.fill_frame(frame);
   sessions_.fill_frame(frame, context_.get_now());
   frame.has_end_request |= frame.seat_changes.empty() && frame.backend_commands.empty() &&
                            is_match_unused(*match_, frame.tick);
-  sessions_.prepare_tick();
-  if (Status status = run_timed_step(frame); !status.is_ok()) {
-    backend_queue_.record_failed_tick(frame.tick);
-    return status;
-  }
-  backend_queue_.record_replies(frame);
-  finish_tick();
-  frame_bytes.clear();
-  encode_frame(frame, frame_bytes);
-  hints.clear();
-  sessions_.write_hints(hints);
-  return {};
+  match_->prepare_frame(frame);
 }
 
-void MatchRunner::produce_abort_frame(Term term, MatchAbort abort) {
-  auto& [frame, frame_bytes, hints] = context_.scratch;
-  frame = match_->produce_abort_frame(term, std::move(abort));
-  tick_ = frame.tick;
-  frame_bytes.clear();
-  encode_frame(frame, frame_bytes);
-  hints.clear();
+void MatchRunner::start_frame(Term term, bool is_catching_up, std::span<const GameCrash> crashes) {
+  Frame& frame = context_.scratch.frame;
+  if (started_frame_) {
+    frame = *std::exchange(started_frame_, std::nullopt);
+  } else {
+    frame.reset(tick_ + 1, term);
+    frame.is_catching_up = is_catching_up;
+    fill_frame(frame);
+  }
+  for (const GameCrash& crash : crashes) {
+    if (crash.tick != tick_) {
+      continue;
+    }
+    // The former primary needs the saved state for its next instance.
+    if (!match_->has_saved_state() && frame.kind == FrameKind::kInput) {
+      frame.kind = FrameKind::kState;
+    }
+    if (match_->get_seat_table().is_occupied(crash.player)) {
+      std::erase_if(frame.seat_changes,
+                    [&](const SeatChange& change) { return change.player == crash.player; });
+      frame.seat_changes.push_back({.kind = SeatChange::Kind::kLeave,
+                                    .player = crash.player,
+                                    .leave_reason = LeaveReason::kCrashedGame});
+    }
+  }
+  Bytes& bytes = context_.scratch.bytes;
+  bytes.clear();
+  encode_frame(frame, bytes);
+  const TimePoint start_time = context_.io.read_clock();
+  game_.start_tick({bytes, /*is_primary=*/true, match_->needs_saved_state(frame)});
+  start_duration_ = context_.io.read_clock() - start_time;
+  if (!game_.has_tick_outputs()) {
+    started_frame_ = frame;
+  }
 }
 
 // The simulator and fault injection add their costs in `record_work`.
-Status MatchRunner::run_timed_step(Frame& frame) {
+Status MatchRunner::finish_frame(Term term) {
   WorkerIo& io = context_.io;
-  const TimePoint start_time = io.read_clock();
+  Frame& frame = context_.scratch.frame;
+  if (started_frame_) {
+    frame = *std::exchange(started_frame_, std::nullopt);
+  }
+  frame.term = term;
+  sessions_.prepare_tick();
+  const TimePoint start_time = io.read_clock() - start_duration_ - game_.get_concurrent_time();
   TimePoint step_end_time;
-  TICKWIRE_RETURN_IF_ERROR(
-      match_->produce_frame(frame, /*is_primary=*/true, [&] { step_end_time = io.read_clock(); }));
+  Status status = game_.finish_tick([&](TickOutputs& outputs) {
+    return match_->produce_frame(frame, outputs, [&] { step_end_time = io.read_clock(); });
+  });
+  if (!status.is_ok()) {
+    backend_queue_.record_failed_tick(frame.tick);
+    return status;
+  }
   record_state_work(frame);
   const Duration encode_time = io.read_clock() - step_end_time;
   io.record_work(WorkKind::kMatchTick, 1);
   frame_kind_policy_.record_frame(
       frame, {.step_time = io.read_clock() - start_time - encode_time, .encode_time = encode_time});
+  backend_queue_.record_replies(frame);
+  finish_tick();
+  context_.scratch.bytes.clear();
+  encode_frame(frame, context_.scratch.bytes);
+  context_.scratch.hints.clear();
+  sessions_.write_hints(context_.scratch.hints);
   return {};
+}
+
+void MatchRunner::cancel_frame() {
+  started_frame_.reset();
+  game_.cancel_requests();
+}
+
+bool MatchRunner::is_joining(PlayerIndex player) const {
+  return started_frame_ &&
+         std::ranges::any_of(started_frame_->seat_changes, [&](const SeatChange& change) {
+           return change.player == player && change.kind == SeatChange::Kind::kJoin;
+         });
+}
+
+void MatchRunner::produce_abort_frame(Term term, MatchAbort abort) {
+  if (started_frame_) {
+    backend_queue_.record_failed_tick(started_frame_->tick);
+  }
+  cancel_frame();
+  Frame& frame = context_.scratch.frame;
+  frame = match_->produce_abort_frame(term, std::move(abort));
+  tick_ = frame.tick;
+  context_.scratch.bytes.clear();
+  encode_frame(frame, context_.scratch.bytes);
+  context_.scratch.hints.clear();
+}
+
+// An input frame fails if the match has failed, or has lost its game.
+bool MatchRunner::can_apply_frame(FrameKind kind) const {
+  if (game_.is_tick_started()) {
+    return game_.has_tick_outputs();
+  }
+  return kind != FrameKind::kInput || game_.is_ready() || game_.is_lost() || match_->has_failed();
 }
 
 Status MatchRunner::apply_frame(ByteSpan frame_bytes) {
@@ -88,24 +144,43 @@ Status MatchRunner::apply_frame(ByteSpan frame_bytes) {
     tick_ = frame.tick;
     return {};
   }
-  sessions_.prepare_tick();
-  const bool is_simulated =
-      frame.kind == FrameKind::kInput || (!frame.has_diverged && can_simulate_state_frame());
-  TICKWIRE_RETURN_IF_ERROR(is_simulated ? match_->simulate_frame(frame)
-                                        : match_->apply_frame(frame));
-  if (is_simulated) {
-    context_.io.record_work(WorkKind::kMatchTick, 1);
+  if (game_.is_tick_started() || frame.kind == FrameKind::kInput ||
+      (!frame.has_diverged && can_simulate_state_frame() && game_.is_ready())) {
+    return simulate_frame(frame, frame_bytes);
   }
+  game_.discard_used_instance();
+  sessions_.prepare_tick();
+  TICKWIRE_RETURN_IF_ERROR(match_->apply_frame(frame));
   record_state_work(frame);
   finish_tick();
+  return {};
+}
+
+Status MatchRunner::simulate_frame(const Frame& frame, ByteSpan frame_bytes) {
+  if (!game_.is_tick_started()) {
+    match_->set_error(match_->validate_order(frame));
+    if (!game_.is_ready()) {
+      match_->set_error(make_error(StatusCode::kDataLoss,
+                                   "the game's state of tick {} was lost with its process", tick_));
+    }
+    TICKWIRE_RETURN_IF_ERROR(match_->get_error());
+    game_.start_tick({frame_bytes, /*is_primary=*/false, match_->needs_saved_state(frame)});
+  }
+  if (game_.has_tick_outputs()) {
+    sessions_.prepare_tick();
+    TICKWIRE_RETURN_IF_ERROR(game_.finish_tick(
+        [&](TickOutputs& outputs) { return match_->simulate_frame(frame, outputs); }));
+    context_.io.record_work(WorkKind::kMatchTick, 1);
+    record_state_work(frame);
+    finish_tick();
+  }
   return {};
 }
 
 // A deterministic game that has run stays current, and the replica able to lead, until an unused
 // instance has been loaded.
 bool MatchRunner::can_simulate_state_frame() const {
-  return match_->is_deterministic() && !match_->has_diverged() && !match_->is_game_unused() &&
-         !match_->is_game_outdated();
+  return match_->is_deterministic() && !match_->has_diverged() && game_.is_current();
 }
 
 bool MatchRunner::is_simulating() const {
@@ -115,6 +190,7 @@ bool MatchRunner::is_simulating() const {
 Status MatchRunner::recover_frame(ByteSpan frame_bytes) {
   Frame& frame = context_.scratch.frame;
   TICKWIRE_RETURN_IF_ERROR(decode_frame(frame_bytes, frame));
+  game_.discard_used_instance();
   TICKWIRE_RETURN_IF_ERROR(match_->recover_frame(frame));
   if (match_->get_tick() == frame.tick) {
     record_state_work(frame);

@@ -3,14 +3,14 @@
 #pragma once
 
 #include <memory>
-#include <set>
 
 #include "match/match.h"
 #include "node/replica/backend_queue.h"
 #include "node/replica/frame_kind_policy.h"
+#include "node/replica/match_game.h"
 #include "node/replica/replica_events.h"
 #include "node/replica/replica_journal.h"
-#include "node/sessions/match_sessions.h"
+#include "replication/match_config.h"
 
 namespace tickwire {
 
@@ -20,43 +20,45 @@ namespace tickwire {
 
 class MatchRunner {
  public:
-  // Journals `checkpoint`, which is the state of `match`.
+  // Journals `checkpoint`, which is the state of `match`. See MatchGame for `handle_game_activity`.
   MatchRunner(WorkerContext& context, ClientGateway& gateway, ReplicaId replica_id,
-              std::unique_ptr<Match> match, ByteSpan checkpoint);
+              std::unique_ptr<Match> match, ByteSpan checkpoint,
+              std::function<void()> handle_game_activity);
 
-  // The primary's tick: gathers, simulates and encodes the next frame.
-  Status produce_frame(Term term, bool is_catching_up);
-  // Encodes the abort frame in place of the next tick. Works after an error of `produce_frame`.
+  // The primary's tick. The first gathers the next frame, or takes the one that a crash has
+  // interrupted, and starts the game on it. It evicts the players of the `crashes` of this tick.
+  // The second requires MatchGame::has_tick_outputs, and completes and encodes the frame.
+  void start_frame(Term term, bool is_catching_up, std::span<const GameCrash> crashes);
+  Status finish_frame(Term term);
+  // Drops the frame that has been started, if there is one.
+  void cancel_frame();
+  // True if that frame gives the seat of `player` to a new holder.
+  [[nodiscard]] bool is_joining(PlayerIndex player) const;
+  // Encodes the abort frame in place of the next tick. Works after an error of `finish_frame`.
   void produce_abort_frame(Term term, MatchAbort abort);
   // These three describe the produced frame, until any runner of the worker steps again.
   [[nodiscard]] const Frame& get_frame() const { return context_.scratch.frame; }
   [[nodiscard]] ByteSpan get_frame_bytes() const { return context_.scratch.bytes; }
   [[nodiscard]] ByteSpan get_hints() const { return context_.scratch.hints; }
 
-  // Follows a frame that a primary produced. After an error the replica has diverged.
+  // True if `apply_frame` need not wait for the game, for a frame of `kind`.
+  [[nodiscard]] bool can_apply_frame(FrameKind kind) const;
+  // Follows a frame that a primary produced. If `get_tick` has not advanced, the game is still
+  // running it: pass it again when `can_apply_frame`. After an error the replica has diverged.
   Status apply_frame(ByteSpan frame_bytes);
-  // These four forward to the functions of Match with the same names.
+  // See Match::recover_frame.
   Status recover_frame(ByteSpan frame_bytes);
-  MatchSetup replace_game(MatchSetup setup) { return match_->replace_game(std::move(setup)); }
-  DetachedGame detach_game() { return match_->detach_game(); }
-  void attach_game(std::unique_ptr<Game> game, Status status) {
-    match_->attach_game(std::move(game), std::move(status));
-  }
+  void fail_match(Status error) { match_->set_error(std::move(error)); }
   // True if applying a frame of the last frame's kind runs the game.
   [[nodiscard]] bool is_simulating() const;
-
-  // Removes `player` in the next frame, before the game sees another of its inputs.
-  void evict_player(PlayerIndex player) { evicted_players_.insert(player); }
-
-  void set_execution_observer(std::function<void()> observer) {
-    match_->set_execution_observer(std::move(observer));
-  }
 
   // The last tick that was simulated without an error.
   [[nodiscard]] Tick get_tick() const { return tick_; }
   [[nodiscard]] const Match& get_match() const { return *match_; }
   [[nodiscard]] const MatchSessions& get_sessions() const { return sessions_; }
   MatchSessions& get_sessions() { return sessions_; }
+  [[nodiscard]] const MatchGame& get_game() const { return game_; }
+  MatchGame& get_game() { return game_; }
   FrameKindPolicy& get_frame_kind_policy() { return frame_kind_policy_; }
   ReplicaEvents& get_events() { return events_; }
   ReplicaJournal& get_journal() { return journal_; }
@@ -64,7 +66,8 @@ class MatchRunner {
 
  private:
   [[nodiscard]] bool can_simulate_state_frame() const;
-  Status run_timed_step(Frame& frame);
+  void fill_frame(Frame& frame);
+  Status simulate_frame(const Frame& frame, ByteSpan frame_bytes);
   void record_state_work(const Frame& frame);
   void finish_tick();
 
@@ -72,11 +75,14 @@ class MatchRunner {
   std::unique_ptr<Match, BackgroundDeleter> match_;
   FrameKindPolicy frame_kind_policy_{*match_};
   MatchSessions sessions_;
+  MatchGame game_;
   ReplicaEvents events_;
   ReplicaJournal journal_;
   BackendQueue backend_queue_{*match_};
   Tick tick_;
-  std::set<PlayerIndex> evicted_players_;
+  // A started frame that has outlasted its task, after which the shared one is overwritten.
+  std::optional<Frame> started_frame_;
+  Duration start_duration_{};  // Of `start_frame`, from the game's request on.
 };
 
 }  // namespace tickwire

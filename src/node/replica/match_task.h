@@ -6,7 +6,17 @@
 namespace tickwire {
 
 struct MatchTask {
-  enum class Kind : std::uint8_t { kNone, kPoll, kEncode, kRelease, kSimulate, kTick, kTimeout };
+  enum class Kind : std::uint8_t {
+    kNone,
+    kPoll,
+    kEncode,
+    kRelease,
+    kSimulate,
+    kTick,
+    kFinishTick,
+    kGameRequest,
+    kTimeout
+  };
 
   Kind kind = Kind::kNone;
   TimePoint due_time = kNever;
@@ -19,6 +29,7 @@ struct MatchTask {
 struct TaskWork {
   Activity activity{};
   std::size_t unit_count = 0;
+  Duration concurrent_time{};  // See GameInstance::get_concurrent_time.
 };
 
 }  // namespace tickwire

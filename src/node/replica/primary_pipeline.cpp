@@ -24,11 +24,15 @@ bool PrimaryPipeline::update_leadership() {
       release_output();
     }
     if (std::exchange(term_, 0) != 0) {
+      runner_.cancel_frame();
       runner_.get_sessions().become_standby();
       runner_.get_backend_queue().cancel_requests();
       cancel();
     }
     return false;
+  }
+  if (term_ == 0) {
+    runner_.get_game().request_baseline_masks();
   }
   const bool is_new_term = std::exchange(term_, replica_.get_term()) != replica_.get_term();
   if (is_new_term) {
@@ -47,7 +51,7 @@ bool PrimaryPipeline::update_leadership() {
   return is_new_term;
 }
 
-Status PrimaryPipeline::run_tick() {
+void PrimaryPipeline::start_tick(std::span<const GameCrash> crashes) {
   const TimePoint now = context_.get_now();
   if (const Duration stall = now - get_next_tick_time(); stall > kMaxCatchUp) {
     replica_.set_start_time(replica_.get_start_time() + stall);
@@ -57,21 +61,25 @@ Status PrimaryPipeline::run_tick() {
          runner_.get_tick(),
          fmt::format("the schedule moved by {:.0f} ms", to_milliseconds(stall))});
   }
-  const Duration delay = now - get_next_tick_time();
-  context_.io.record_tick_delay(TickStage::kStarted, delay);
+  tick_start_time_ = now;
+  tick_start_delay_ = now - get_next_tick_time();
+  context_.io.record_tick_delay(TickStage::kStarted, tick_start_delay_);
+  runner_.start_frame(term_, replica_.get_tick_time(runner_.get_tick() + 2) <= now, crashes);
+}
+
+Status PrimaryPipeline::finish_tick() {
   const int tick_rate = runner_.get_match().get_spec().tick_rate;
-  const bool is_catching_up = replica_.get_tick_time(runner_.get_tick() + 2) <= now;
-  TICKWIRE_RETURN_IF_ERROR(runner_.produce_frame(term_, is_catching_up));
+  TICKWIRE_RETURN_IF_ERROR(runner_.finish_frame(term_));
   const Frame& frame = runner_.get_frame();
   append_produced_frame();
   if (runner_.get_frame_kind_policy().lacks_full_state(frame)) {
-    replica_.refuse_full_state(now);
+    replica_.refuse_full_state(context_.get_now());
   }
   const bool is_snapshot_required =
-      tick_rate <= kMinSnapshotRate && delay < get_tick_offset(kMaxLateSnapshotCount, tick_rate);
+      tick_rate <= kMinSnapshotRate &&
+      tick_start_delay_ < get_tick_offset(kMaxLateSnapshotCount, tick_rate);
   is_encode_pending_ =
-      !(is_catching_up || context_.has_tick_backlog) || is_snapshot_required || frame.is_last;
-  tick_start_time_ = now;
+      !(frame.is_catching_up || context_.has_tick_backlog) || is_snapshot_required || frame.is_last;
   is_tick_running_ = true;
   return {};
 }

@@ -20,11 +20,14 @@ class PrimaryPipeline {
   // Drops the pending steps.
   void cancel() { is_tick_running_ = is_encode_pending_ = is_release_pending_ = false; }
 
-  // After an error of this or of `encode_snapshots`, the match cannot go on.
-  Status run_tick();
+  // Requires MatchGame::is_ready. See MatchRunner::start_frame for `crashes`.
+  void start_tick(std::span<const GameCrash> crashes);
+  // Requires MatchGame::has_tick_outputs and Replica::can_append_frame. After an error of this or
+  // of `encode_snapshots`, the match cannot go on.
+  Status finish_tick();
   // Requires Replica::can_append_frame.
   void append_abort_frame(MatchAbort abort);
-  // Call when the frame of `run_tick` has been sent.
+  // Call when the frame of `finish_tick` has been sent.
   void record_tick_end();
   // Returns the number of snapshots.
   Result<std::size_t> encode_snapshots();
@@ -58,8 +61,9 @@ class PrimaryPipeline {
   EventHold event_hold_;
   TimePoint last_replication_time_;
   TimePoint tick_start_time_;
+  Duration tick_start_delay_{};
   TimePoint last_encode_time_;    // When the last tick with snapshots started.
-  bool is_tick_running_ = false;  // From `run_tick` until `record_tick_end`.
+  bool is_tick_running_ = false;  // From `finish_tick` until `record_tick_end`.
   bool is_encode_pending_ = false;
   bool is_release_pending_ = false;
 };

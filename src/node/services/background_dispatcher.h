@@ -1,7 +1,6 @@
 // Runs work that is too long for the tick path on other threads.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 
@@ -20,9 +19,7 @@ class BackgroundDispatcher {
 
   // Calls `continuation(task())` on the worker's thread, after returning. `task` may outlive the
   // worker, so it must capture only values and the GameDefinition. It may be move-only, and it is
-  // destroyed on its own thread, as is a result whose continuation was cancelled. A
-  // kGameLoad task must return a Result, which is an error if WorkerIo completed it without a
-  // thread.
+  // destroyed on its own thread, as is a result whose continuation was cancelled.
   template <class Task, class Continuation>
   [[nodiscard]] BackgroundHandle submit(BackgroundWork kind, Task task, Continuation continuation) {
     struct State {
@@ -32,17 +29,8 @@ class BackgroundDispatcher {
     const auto state = std::make_shared<State>(std::move(task));
     const std::uint64_t task_id = continuations_.allocate_task_id();
     BackgroundHandle handle = std::make_shared<std::uint64_t>(task_id);
-    ++task_counts_[kind];
-    continuations_.add_continuation(task_id, [this, kind, state, owner = std::weak_ptr(handle),
+    continuations_.add_continuation(task_id, [this, state, owner = std::weak_ptr(handle),
                                               continuation = std::move(continuation)] {
-      --task_counts_[kind];
-      if constexpr (std::is_constructible_v<std::invoke_result_t<Task&>, Status>) {
-        if (!state->result) {
-          state->result.emplace(Status(StatusCode::kResourceExhausted,
-                                       "cannot start a thread: the process is at its limit of "
-                                       "tasks (TasksMax, pids.max or ulimit -u) or out of memory"));
-        }
-      }
       if (owner.expired()) {
         destroy(std::move(*state->result));
       } else {
@@ -56,7 +44,7 @@ class BackgroundDispatcher {
     return handle;
   }
 
-  // Runs the destructor of `value`, such as a game with its level, on another thread.
+  // Runs the destructor of `value`, such as a large match, on another thread.
   template <class Value>
   void destroy(Value value) {
     io_.submit_background_task(
@@ -64,18 +52,11 @@ class BackgroundDispatcher {
         [holder = std::make_shared<std::optional<Value>>(std::move(value))] { holder->reset(); });
   }
 
-  // Counts the submitted tasks whose completion has not been handled.
-  [[nodiscard]] std::size_t count_tasks(BackgroundWork kind) const {
-    const auto entry = task_counts_.find(kind);
-    return entry == task_counts_.end() ? 0 : entry->second;
-  }
-
   void handle_completion(std::uint64_t task_id) { continuations_.run_continuation(task_id); }
 
  private:
   WorkerIo& io_;
   ContinuationTable continuations_;
-  std::map<BackgroundWork, std::size_t> task_counts_;
 };
 
 // A deleter that runs the destructor on another thread.

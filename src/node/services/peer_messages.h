@@ -34,7 +34,6 @@ enum class RpcMethod : std::uint8_t {
   kOfferPrimary = 28,
   kProbeLatency = 29,
   kReadHistory = 31,
-  kReportCrash = 41,
   kReadFinalLog = 42,
   kRelayMessage = 49,
   kExchangeRecords = 60,

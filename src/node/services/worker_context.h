@@ -1,7 +1,7 @@
 // The services that all parts of one worker share.
 #pragma once
 
-#include "match/frame.h"
+#include "match/game_protocol.h"
 #include "node/capacity/peer_delay.h"
 #include "node/services/background_dispatcher.h"
 #include "node/services/commit_pacer.h"
@@ -28,6 +28,9 @@ struct WorkerContext : ServiceContext {
   std::uint64_t schema_hash;
   WorkerIo& io;  // The same object as ServiceContext::io.
   BackgroundDispatcher background;
+  // By the id of a game process: polls it.
+  std::map<std::uint64_t, std::function<void()>> game_handlers;
+  std::uint64_t last_game_id = 0;
   CommitPacer commit_pacer;
   PeerDelay peer_delay;
   bool has_tick_backlog = false;  // The running tick should skip its snapshots.
@@ -39,6 +42,8 @@ struct WorkerContext : ServiceContext {
     Frame frame;
     Bytes bytes;
     Bytes hints;
+    Bytes game_request;
+    TickOutputs tick_outputs;
   } scratch;
   std::uint64_t journal_record_count = 0;
   JournalProgress journal_progress;

@@ -1,6 +1,7 @@
 // Everything that a Worker asks of its environment: the runtime, or the simulator.
 #pragma once
 
+#include "node/services/game_process.h"
 #include "node/services/service_io.h"
 
 namespace tickwire {
@@ -19,7 +20,7 @@ enum class WorkKind : std::uint8_t {
 };
 
 // What a background task does, from which the simulator derives its duration.
-enum class BackgroundWork : std::uint8_t { kGameLoad, kGameRestore, kCheckpoint, kDestruction };
+enum class BackgroundWork : std::uint8_t { kCheckpoint, kDestruction };
 
 // A primary reports the delay from a tick's scheduled time to each of these stages.
 enum class TickStage : std::uint8_t { kStarted, kReplicated, kReleased };
@@ -39,8 +40,6 @@ struct JournalProgress {
 class WorkerIo : public ServiceIo {
  public:
   virtual DatagramSink& get_client_sink() = 0;
-  // Sends the datagrams of the peer sink now, instead of after the current task.
-  virtual void flush_peer_output() {}
 
   // Appends one encoded record to the node's journal. Answered through
   // Worker::handle_journal_progress, without delay after its fsync if `is_urgent`.
@@ -51,8 +50,9 @@ class WorkerIo : public ServiceIo {
   // Worker::handle_background_completion.
   virtual void submit_background_task(std::uint64_t task_id, BackgroundWork kind,
                                       std::function<void()> task) = 0;
-  // Returns the time for which the task has been runnable but not running.
-  virtual Duration read_background_cpu_wait(std::uint64_t /*task_id*/) { return {}; }
+  // `id` identifies the process in Worker::handle_game_activity. A failure to start it is reported
+  // as its end.
+  virtual std::unique_ptr<GameProcess> start_game_process(std::uint64_t id) = 0;
 
   virtual void record_tick_delay(TickStage stage, Duration delay) = 0;
   // Called after the work is done. Fault injection adds the cost of a heavier game here.

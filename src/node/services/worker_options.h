@@ -1,11 +1,11 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "common/endpoints.h"
 #include "common/time.h"
-#include "match/fault_injection.h"
 
 namespace tickwire {
 
@@ -31,7 +31,10 @@ struct WorkerOptions {
   // For worker 0: JournalWriter::get_voter_entries at the start of the node.
   std::map<ReplicaId, Bytes> recovered_voter_entries{};
   bool allows_fault_injection = false;
-  CrashHook crash_hook;  // Optional.
+  Duration game_tick_timeout = 1s;  // A longer tick counts as a crash. 0 sets no limit.
+  // After it has sent a tick, a worker leaves its core to the game for up to this long, and then
+  // continues with other work. See journal/game-processes.md.
+  Duration max_game_wait = 4ms;
   // Optional. Returns why the node takes no new matches, or "". Must not wait for I/O.
   std::function<std::string()> get_unready_reason;
 };

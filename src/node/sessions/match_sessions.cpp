@@ -54,6 +54,9 @@ class MatchSessions::Implementation {
       return false;
     }
     ++final_snapshot_count;
+    if (is_encoding_paused) {
+      return true;
+    }
     for (const std::unique_ptr<Session>& session : table.get_sessions()) {
       if (session) {
         session->allow_repeated_snapshot();
@@ -110,6 +113,7 @@ class MatchSessions::Implementation {
   DisconnectReason closing_reason = DisconnectReason::kNone;
   TimePoint closing_time = kNever;
   int final_snapshot_count = 0;
+  bool is_encoding_paused = false;
 };
 
 MatchSessions::MatchSessions(ClientGateway& gateway, const Match& match, ReplicaId replica_id,
@@ -155,6 +159,12 @@ void MatchSessions::fill_frame(Frame& frame, TimePoint now) {
 
 void MatchSessions::prepare_tick() {
   implementation_->history.begin_step(implementation_->context.match.get_world());
+}
+
+TickHistory& MatchSessions::get_history() { return implementation_->history; }
+
+void MatchSessions::set_encoding_paused(bool is_paused) {
+  implementation_->is_encoding_paused = is_paused;
 }
 
 void MatchSessions::record_tick(TimePoint now) {

@@ -10,6 +10,8 @@
 
 namespace tickwire {
 
+class TickHistory;
+
 class Match;
 struct Frame;
 
@@ -44,6 +46,9 @@ class MatchSessions {
   // Call these just before and after every simulated tick, on every replica, with no other match's
   // tick in between. `record_tick` alone, as after loading a checkpoint, discards all baselines.
   void prepare_tick();
+  [[nodiscard]] TickHistory& get_history();
+  // While the relevance rule lacks results, the final snapshot of a match is not repeated.
+  void set_encoding_paused(bool is_paused);
   void record_tick(TimePoint now);
   // Primary: encodes the newest recorded tick for each client that is due, and returns their count.
   // An error is an exception of the relevance rule, and the caller aborts the match.

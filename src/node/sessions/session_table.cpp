@@ -347,7 +347,8 @@ void SessionTable::fill_frame(Frame& frame, TimePoint now) {
 // A join that finds its seat changed in the meantime is dropped, and its next repeat is judged
 // anew.
 void SessionTable::add_joins(Frame& frame) {
-  for (const auto& [request, is_rejoin] : pending_joins_) {
+  for (auto& [request, is_rejoin, is_considered] : pending_joins_) {
+    is_considered = true;
     const std::optional<PlayerIndex> player =
         is_rejoin ? context_.seats.find_player(request.claims.player_id)
                   : find_free_seat(context_.seats, frame, request.claims.is_spectator);
@@ -401,9 +402,12 @@ void SessionTable::follow_seats(TimePoint now) {
   for (PendingJoin& join : pending_joins_) {
     if (Session* const session = find_session(join.request.identity)) {
       session->handle_join_request(std::move(join.request), now);
+      join.is_considered = true;
     }
   }
-  pending_joins_.clear();
+  std::erase_if(pending_joins_, [&](const PendingJoin& join) {
+    return join.is_considered || !context_.is_primary();
+  });
 }
 
 void SessionTable::create_sessions(TimePoint now) {

@@ -51,6 +51,7 @@ class SessionTable {
   struct PendingJoin {
     JoinRequest request;
     bool is_rejoin = false;
+    bool is_considered = false;  // False if it has arrived since the last `fill_frame`.
   };
 
   // A client that asks this standby to join, which it does until it hears the primary.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/error.h"
+#include "match/game_exception.h"
 
 namespace tickwire {
 namespace {
@@ -50,7 +50,10 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
           {player, entry.plan.snapshot->baseline, entry.plan.snapshot->acknowledged});
     }
   }
-  encoder_error_ = context_.match.call_game_code([this, &batch] { encode_batch(batch); });
+  encoder_error_ = catch_game_exception([&] {
+    encode_batch(batch);
+    return Status();
+  });
   if (!encoder_error_.is_ok()) {
     --batch_count_;
     return encoder_error_;

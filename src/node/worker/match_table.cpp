@@ -355,7 +355,9 @@ void MatchTable::finish_task_measurement() {
   if (const std::optional<TaskWork> work = std::exchange(unmeasured_work_, std::nullopt)) {
     const Duration duration = context_.get_now() - task_start_time_;
     context_.last_task_duration = duration;
-    get_cost_model().record_activity(work->activity, duration, work->unit_count);
+    get_cost_model().record_activity(work->activity, duration + work->concurrent_time,
+                                     work->unit_count);
+    get_cost_model().record_busy_time(work->concurrent_time);
     if (work->activity != Activity::kSnapshots) {
       capacity_.get_prober().record_simulation(duration);
       context_.is_simulation_slice_open =

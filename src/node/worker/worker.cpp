@@ -4,12 +4,6 @@
 #include "node/worker/primary_service.h"
 
 namespace tickwire {
-namespace {
-
-// Nothing can retransmit the notices of a process that crashes.
-constexpr int kFinalNoticeCopyCount = 5;
-
-}  // namespace
 
 class Worker::Implementation final : private PeerReceiver {
  public:
@@ -76,15 +70,6 @@ class Worker::Implementation final : private PeerReceiver {
       context.scheduler.run_next_timer();
     }
     return is_timer_due;
-  }
-
-  void send_notices(void (HostedMatch::*send_notice)(), int copy_count) {
-    for (int copy = 0; copy < copy_count; ++copy) {
-      for (const auto& match : matches.get_matches()) {
-        ((*match).*send_notice)();
-      }
-      context.link.flush(context.io.get_peer_sink());
-    }
   }
 
   void update_hosting_policy() {
@@ -256,6 +241,15 @@ void Worker::handle_background_completion(std::uint64_t task_id, TimePoint now) 
       now, [&] { implementation_->context.background.handle_completion(task_id); });
 }
 
+void Worker::handle_game_activity(std::uint64_t id, TimePoint now) {
+  implementation_->run_call(now, [&] {
+    const auto& handlers = implementation_->context.game_handlers;
+    if (const auto entry = handlers.find(id); entry != handlers.end()) {
+      std::function{entry->second}();  // A copy, because it may remove its entry.
+    }
+  });
+}
+
 bool Worker::run_next_task(TimePoint now) {
   bool has_run = false;
   implementation_->run_call(now, [&] { has_run = implementation_->run_next_task(); });
@@ -302,25 +296,6 @@ void Worker::start_drain(TimePoint now) {
 }
 
 bool Worker::is_stopped() const { return implementation_->is_stopped; }
-
-void Worker::send_crash_notice() {
-  implementation_->send_notices(&HostedMatch::send_crash_notice, kFinalNoticeCopyCount);
-}
-
-void Worker::send_stall_notice() {
-  implementation_->send_notices(&HostedMatch::send_stall_notice, 1);
-}
-
-void Worker::send_exit_notice() {
-  implementation_->send_notices(&HostedMatch::send_exit_notice, kFinalNoticeCopyCount);
-}
-
-void Worker::handle_background_crash(std::uint64_t task_id) {
-  for (const auto& match : implementation_->matches.get_matches()) {
-    match->handle_background_crash(task_id);
-  }
-  send_crash_notice();
-}
 
 WorkerStats Worker::get_stats() const { return implementation_->get_stats(); }
 

@@ -32,6 +32,9 @@ class Worker {
   void handle_journal_progress(const JournalProgress& progress, TimePoint now);
   void handle_archive_completion(std::uint64_t task_id, TimePoint now);
   void handle_background_completion(std::uint64_t task_id, TimePoint now);
+  // Call when the process that WorkerIo::start_game_process has started as `id` may have answered
+  // or ended.
+  void handle_game_activity(std::uint64_t id, TimePoint now);
 
   // Runs the most urgent task that is due, such as one match tick. Returns false if none was due.
   bool run_next_task(TimePoint now);
@@ -55,21 +58,6 @@ class Worker {
   // True once a drain or cordon has left this worker without replicas and voters. It accepts no
   // further one, but still answers its peers, so keep driving it until the node exits.
   [[nodiscard]] bool is_stopped() const;
-
-  // Call these on this worker's thread, from a signal handler that has interrupted the game inside
-  // `run_next_task`, and then send the peer output. The first tells the standbys which match and
-  // player were executing when the game crashed or was given up. The second keeps that match from
-  // failing over before then.
-  void send_crash_notice();
-  void send_stall_notice();
-  // Call on each worker's thread when the process crashes, send the peer output, and never pass
-  // this worker another datagram. It lets each match survive the loss of one more replica. It
-  // allocates for a peer that this worker has not sent to.
-  void send_exit_notice();
-  // Call when a task of BackgroundWork::kGameLoad or kGameRestore has crashed, some milliseconds
-  // before the process ends. Fails the creation of that match, or has the next primary abort it, so
-  // that no other node crashes.
-  void handle_background_crash(std::uint64_t task_id);
 
   [[nodiscard]] WorkerStats get_stats() const;
 

@@ -9,11 +9,7 @@ WorkerNetwork::WorkerNetwork(std::unique_ptr<DatagramChannel> client_channel, Ud
     : client_(std::move(client_channel)),
       // With GRO, because a frame takes two datagrams, and a seed hundreds.
       peer_(std::move(peer_socket), kPeerBatchCapacity),
-      peer_filter_(std::move(peer_filter)) {
-  // Crash notices leave from a signal handler: five to each standby of a worker's primaries.
-  constexpr std::size_t kMaxNoticeCount = 2048;
-  peer_.get_sink().reserve(kMaxNoticeCount);
-}
+      peer_filter_(std::move(peer_filter)) {}
 
 std::span<const ReceivedDatagram> WorkerNetwork::receive_from_peers(TimePoint now) {
   const std::span<const ReceivedDatagram> datagrams = peer_.receive();
@@ -53,7 +49,8 @@ TrafficCounters WorkerNetwork::get_peer_traffic() const {
 
 WorkerNetwork::Readiness WorkerNetwork::wait_for_input(TimePoint now, TimePoint deadline,
                                                        const WakeupEvent& wakeup,
-                                                       bool defers_client_input) {
+                                                       bool defers_client_input,
+                                                       int game_descriptor) {
   const bool is_polling_clients =
       defers_client_input || now < last_client_input_time_ + kClientPollInterval;
   const TimePoint client_poll_time =
@@ -61,8 +58,9 @@ WorkerNetwork::Readiness WorkerNetwork::wait_for_input(TimePoint now, TimePoint 
   const TimePoint release_time = peer_filter_ ? peer_filter_->get_release_time() : kNever;
   const std::array<int, 2> client_descriptors =
       client_ ? client_->get_descriptors() : std::array{-1, -1};
-  std::array<pollfd, 4> entries{{{peer_.get_descriptors()[0], POLLIN},
+  std::array<pollfd, 5> entries{{{peer_.get_descriptors()[0], POLLIN},
                                  {wakeup.get_descriptor(), POLLIN},
+                                 {game_descriptor, POLLIN},
                                  {client_descriptors[0], POLLIN},
                                  {client_descriptors[1], POLLIN}}};
   const timespec timeout = to_timespec(
@@ -74,8 +72,9 @@ WorkerNetwork::Readiness WorkerNetwork::wait_for_input(TimePoint now, TimePoint 
   }
   const TimePoint wakeup_time = read_monotonic_clock();
   return {.has_peer_input = entries[0].revents != 0 || wakeup_time >= release_time,
-          .has_client_input = entries[2].revents != 0 || entries[3].revents != 0 ||
-                              wakeup_time >= client_poll_time};
+          .has_client_input =
+              entries[3].revents != 0 || entries[4].revents != 0 || wakeup_time >= client_poll_time,
+          .has_game_activity = entries[2].revents != 0};
 }
 
 }  // namespace tickwire

@@ -38,11 +38,12 @@ class WorkerNetwork {
   struct Readiness {
     bool has_peer_input = true;
     bool has_client_input = true;
+    bool has_game_activity = false;
   };
   // Waits for input, for `deadline`, or for a notification of `wakeup`, which it consumes. If
   // `defers_client_input`, client datagrams do not end the wait.
   Readiness wait_for_input(TimePoint now, TimePoint deadline, const WakeupEvent& wakeup,
-                           bool defers_client_input = false);
+                           bool defers_client_input = false, int game_descriptor = -1);
 
   [[nodiscard]] TrafficCounters get_client_traffic() const;
   [[nodiscard]] TrafficCounters get_peer_traffic() const;

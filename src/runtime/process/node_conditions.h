@@ -21,11 +21,11 @@ struct NodeConditions {
   bool blocks_store = false;  // Its requests to the store are lost. Only the simulator reads this.
   bool is_disk_full = false;  // Journal writes fail with ENOSPC.
   bool fails_game_load = false;  // Only a simulated node reads it: create_match returns an error.
-  // Only a simulated node reads these two: create_match, or Game::restore, crashes the process.
+  // Only a simulated node reads these two: create_match, or Game::restore, crashes the game.
   bool crashes_game_load = false;
   bool crashes_game_restore = false;
-  // Only a simulated node reads it: a crash of the game acts as a SIGKILL, and sends no notice.
-  bool omits_crash_notices = false;
+  // Only a simulated node reads it: the game takes this long for a tick, on a core of its own.
+  Duration game_response_delay{};
   Duration fsync_delay{};      // Added to each fsync of the journal.
   Duration extra_tick_cost{};  // CPU time added to each match tick of each replica.
   Duration extra_load_cost{};  // CPU time added to each call of create_match.

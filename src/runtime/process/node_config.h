@@ -34,6 +34,8 @@ struct NodeConfig {
   Duration failure_timeout{};
   Duration drain_timeout{};
   Duration outbox_retention{};
+  Duration game_tick_timeout{};
+  std::uint64_t game_memory_limit_bytes = 0;
   UdpListenerConfig client;
   // Empty for UDP sockets. AF_XDP saves about 15% of a match tick's CPU time, so set it where cores
   // limit the number of matches. It is off by default because it needs privileges and bypasses the

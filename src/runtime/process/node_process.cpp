@@ -47,8 +47,11 @@ Result<NodeKeys> load_keys(const std::filesystem::path& directory) {
 // threads' reports and encodes the API's responses.
 class NodeProcess {
  public:
-  NodeProcess(NodeConfig config, const GameDefinition& game)
-      : config_(std::move(config)), game_(game), monitor_(config_, game) {}
+  NodeProcess(NodeConfig config, const GameDefinition& game, const ForkServer& fork_server)
+      : config_(std::move(config)),
+        game_(game),
+        fork_server_(fork_server),
+        monitor_(config_, game) {}
   NodeProcess(const NodeProcess&) = delete;
   NodeProcess& operator=(const NodeProcess&) = delete;
   ~NodeProcess();
@@ -87,6 +90,7 @@ class NodeProcess {
   HeapMaintainer heap_maintainer_;
   NodeConfig config_;
   const GameDefinition& game_;
+  const ForkServer& fork_server_;
   NodeMonitor monitor_;
   WakeupEvent wakeup_;
   Mailbox<std::function<void()>> tasks_;
@@ -204,10 +208,13 @@ Status NodeProcess::start_threads() {
                         .is_witness_only = config_.is_witness_only,
                         .outbox_retention = config_.outbox_retention,
                         .recovered_voter_entries = std::move(recovered_voter_entries_),
-                        .allows_fault_injection = config_.enables_fault_injection};
+                        .allows_fault_injection = config_.enables_fault_injection,
+                        .game_tick_timeout = config_.game_tick_timeout};
   options.get_unready_reason = [this] { return get_process_state().unready_reason; };
   return threads_.start(config_, std::move(options),
                         {.game = game_,
+                         .fork_server = fork_server_,
+                         .game_memory_limit_bytes = config_.game_memory_limit_bytes,
                          .store = *store_,
                          .archive = *archive_,
                          .supervisor_wakeup = wakeup_,
@@ -322,6 +329,9 @@ Status NodeProcess::supervise() {
     const std::optional<int> signal_number =
         signals_.wait_for_signal(kWorkerReportInterval, &wakeup_);
     collect_output();
+    if (!fork_server_.is_running()) {
+      return {StatusCode::kInternal, "the fork server has ended, and with it every game process"};
+    }
     // A standalone node has no other node to drain to.
     if (signal_number == SIGINT || (signal_number == SIGTERM && config_.is_standalone)) {
       logger.log(LogLevel::kInfo, "node_stopped");
@@ -435,8 +445,8 @@ Json NodeProcess::describe_node() const {
 
 }  // namespace
 
-NodeOutcome run_node(NodeConfig config, const GameDefinition& game) {
-  std::optional<NodeProcess> node(std::in_place, std::move(config), game);
+NodeOutcome run_node(NodeConfig config, const GameDefinition& game, const ForkServer& fork_server) {
+  std::optional<NodeProcess> node(std::in_place, std::move(config), game, fork_server);
   if (Status status = node->start(); !status.is_ok()) {
     return {std::move(status)};
   }
@@ -444,17 +454,18 @@ NodeOutcome run_node(NodeConfig config, const GameDefinition& game) {
   if (!status.is_ok()) {
     node->get_logger().log(LogLevel::kError, "node_failed", {{"detail", status.get_message()}});
   }
-  const bool is_stop_incomplete = !status.is_ok() && !node->has_stalled();
+  const bool is_stop_incomplete =
+      !status.is_ok() && !node->has_stalled() && fork_server.is_running();
   const int failure_status = is_stop_incomplete ? kExitIncompleteStop : EXIT_FAILURE;
   const int exit_status = status.is_ok() ? EXIT_SUCCESS : failure_status;
   std::optional<Logger> logger = node->get_logger();  // The last copy joins the log's thread.
-  // A thread in the game's endless loop, or in a stuck fsync, cannot be joined.
+  // A thread in a stuck fsync cannot be joined.
   std::optional<ExitTimer> timer(node->has_stalled() ? kStalledShutdownTimeout : kShutdownTimeout);
   node.reset();
   // Only output remains, which blocks if nothing reads standard error.
   timer.emplace(kLogFlushTimeout, exit_status);
   logger.reset();
-  // A level that is still loading uses `game` and the game's static objects.
+  // A background task may still use `game`.
   if (!BackgroundThreads::wait_for_all_tasks(kBackgroundTaskExitTimeout)) {
     std::fflush(nullptr);
     std::quick_exit(exit_status);

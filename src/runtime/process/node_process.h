@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/game/fork_server.h"
 #include "runtime/process/node_config.h"
 #include "tickwire/game.h"
 
@@ -19,6 +20,6 @@ struct NodeOutcome {
 //   SIGINT    flushing the journal. The node's matches fail over.
 //   a cordon, when the last match has ended.
 // SIGHUP reloads the key directory and the API's certificate.
-NodeOutcome run_node(NodeConfig config, const GameDefinition& game);
+NodeOutcome run_node(NodeConfig config, const GameDefinition& game, const ForkServer& fork_server);
 
 }  // namespace tickwire

@@ -12,9 +12,13 @@
 
 namespace tickwire {
 
+class ForkServer;
+
 // All of these outlive the threads that use them.
 struct NodeServices {
   const GameDefinition& game;
+  const ForkServer& fork_server;
+  std::uint64_t game_memory_limit_bytes = 0;
   StoreClient& store;
   ArchiveThread& archive;
   // Thread-safe. See ServiceIo::send_local_message.

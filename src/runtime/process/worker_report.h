@@ -8,7 +8,7 @@
 
 namespace tickwire {
 
-// A worker reports after each NodeEvent, every kWorkerReportInterval, and when it stops or crashes.
+// A worker reports after each NodeEvent, every kWorkerReportInterval, and when it stops.
 // SIGKILL loses the tick start delays and counter increments of at most two intervals.
 inline constexpr Duration kWorkerReportInterval = 250ms;
 

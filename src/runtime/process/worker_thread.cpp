@@ -1,7 +1,5 @@
 #include "runtime/process/worker_thread.h"
 
-#include "runtime/system/signals.h"
-
 namespace tickwire {
 namespace {
 
@@ -9,22 +7,8 @@ namespace {
 constexpr int kMaxBatchesPerDelivery = 32;
 // A longer iteration of the loop may contain a pause of the process, which is not load.
 constexpr Duration kMaxValidBusyTime = 50ms;
-// After a crash, the time that the other threads get to write the last report and its log lines.
-constexpr Duration kCrashFlushTime = 30ms;
-// After a level load has crashed, its worker has this long to fail the creation.
-constexpr Duration kLoadCrashReportTime = 300ms;
-// A level load that has got no thread by then fails, so that another node can take the replica.
-constexpr Duration kLoadThreadTimeout = 20ms;
 // A worker that is awake this long before its next report is due saves the wake-up for it.
 constexpr Duration kReportLead = 20ms;
-
-std::atomic<bool> is_process_crashing = false;
-
-void consume_cpu_time(Duration duration) {
-  for (const Duration end_time = read_thread_cpu_time() + duration;
-       read_thread_cpu_time() < end_time;) {
-  }
-}
 
 }  // namespace
 
@@ -53,26 +37,13 @@ void WorkerThread::append_journal_record(ByteSpan record, bool is_urgent) {
 
 void WorkerThread::submit_background_task(std::uint64_t task_id, BackgroundWork kind,
                                           std::function<void()> task) {
-  const bool is_restore = kind == BackgroundWork::kGameRestore;
-  // The match's players may be waiting for a restore, or for the checkpoint of its only standby.
-  const bool keeps_priority = is_restore || kind == BackgroundWork::kCheckpoint;
-  if (kind != BackgroundWork::kGameLoad && !is_restore) {
-    background_.start_task(task_id, std::move(task), keeps_priority);
-    return;
-  }
-  auto run_game_code = [task_id, extra_cost = is_restore ? 0s : faults_.extra_load_cost,
-                        crashed_task_id = crashed_task_id_, task = std::move(task)] {
-    const ThreadCrashHandler crash_handler([&] {
-      *crashed_task_id = task_id;
-      std::this_thread::sleep_for(kLoadCrashReportTime);
-      is_process_crashing = true;
-      std::this_thread::sleep_for(kCrashFlushTime);
-    });
-    consume_cpu_time(extra_cost);
-    task();
-  };
-  background_.start_task(task_id, std::move(run_game_code), keeps_priority,
-                         is_restore ? kNever : read_monotonic_clock() + kLoadThreadTimeout);
+  // The match's players may be waiting for the checkpoint of its only standby.
+  background_.start_task(task_id, std::move(task),
+                         /*keeps_priority=*/kind == BackgroundWork::kCheckpoint);
+}
+
+std::unique_ptr<GameProcess> WorkerThread::start_game_process(std::uint64_t id) {
+  return games_.start_process(id, {services_.game_memory_limit_bytes, faults_.extra_load_cost});
 }
 
 void WorkerThread::record_tick_delay(TickStage stage, Duration delay) {
@@ -98,27 +69,19 @@ bool WorkerThread::can_exit_loop() const {
 void WorkerThread::run_loop() {
   set_thread_name("worker-" + std::to_string(options_.worker_index));
   minimize_timer_slack();
-  const ThreadCrashHandler crash_handler([this] { handle_crash(); });
-  watchdog_.emplace(options_.failure_timeout,
-                    GameWatchdog::Handlers{[this] { send_notice(&Worker::send_stall_notice); },
-                                           [this] { send_notice(&Worker::send_crash_notice); }});
   update_faults();
   worker_.emplace(std::move(options_), services_.game, static_cast<WorkerIo&>(*this),
                   read_monotonic_clock());
   WorkerNetwork::Readiness readiness;
   for (TimePoint start_time = read_monotonic_clock(); !can_exit_loop();) {
-    if (is_process_crashing) {
-      send_notice(&Worker::send_exit_notice);
-      std::this_thread::sleep_until(kNever);
-    }
-    if (*crashed_task_id_ != 0) {
-      worker_->handle_background_crash(crashed_task_id_->exchange(0));
-    }
     update_faults();
     if (readiness.has_peer_input || worker_->get_next_deadline() <= start_time) {
       deliver_peer_input();
     }
     deliver_notifications();
+    if (readiness.has_game_activity || games_.has_unanswered_request()) {
+      deliver_game_activity();
+    }
     network_.flush_output();
     if (worker_->get_next_deadline() <= read_monotonic_clock()) {
       run_task();
@@ -135,13 +98,9 @@ void WorkerThread::run_loop() {
       journal_.start_commit();
     }
     readiness = {.has_peer_input = false, .has_client_input = false};
-    if (const TimePoint deadline = worker_->get_next_deadline(); deadline > now) {
-      watchdog_->stop_timer();
-      const TimePoint wakeup_time = is_client_socket_flooded_
-                                        ? now
-                                        : std::min(deadline, report_.time + kWorkerReportInterval);
-      readiness =
-          network_.wait_for_input(now, wakeup_time, wakeup_, worker_->can_defer_client_input());
+    if (const TimePoint deadline = worker_->get_next_deadline(); deadline > now && !games_.has_failed_process()) {
+      const TimePoint wakeup_time = is_client_socket_flooded_ ? now : std::min(deadline, report_.time + kWorkerReportInterval);
+      readiness = network_.wait_for_input(now, wakeup_time, wakeup_, worker_->can_defer_client_input(), games_.get_descriptor());
       readiness.has_client_input |= is_client_socket_flooded_;
       ++report_.wakeup_count;
       start_time = read_monotonic_clock();
@@ -149,7 +108,6 @@ void WorkerThread::run_loop() {
   }
   publish_report(read_monotonic_clock());
   worker_.reset();
-  watchdog_.reset();
 }
 
 // A backlog is read completely before timers run, so that no timeout fires for a message that has
@@ -197,17 +155,19 @@ void WorkerThread::deliver_notifications() {
   }
 }
 
+void WorkerThread::deliver_game_activity() {
+  for (const std::uint64_t id : games_.list_active_ids()) {
+    worker_->handle_game_activity(id, read_monotonic_clock());
+  }
+}
+
 void WorkerThread::run_task() {
   TimePoint now = read_monotonic_clock();
   if (worker_->is_tick_due(now) || network_.is_client_poll_due(now)) {
     deliver_client_input();
     now = read_monotonic_clock();
   }
-  watchdog_->start_task(now);
-  is_running_task_ = true;
   worker_->run_next_task(now);
-  is_running_task_ = false;
-  watchdog_->finish_task();
 }
 
 // Elapsed time, not CPU time: a worker that shares its core has that much less capacity.
@@ -235,24 +195,6 @@ void WorkerThread::publish_report(TimePoint now) {
   report_.stats = worker_->get_stats();
   flush_report(now);
   cpu_time_at_report_ = read_thread_cpu_time();
-}
-
-// Runs in a signal handler.
-void WorkerThread::send_notice(void (Worker::*send)()) {
-  ((*worker_).*send)();
-  network_.flush_peer_output();
-}
-
-void WorkerThread::handle_crash() {
-  if (!is_running_task_) {
-    return;
-  }
-  send_notice(&Worker::send_crash_notice);
-  publish_report(read_monotonic_clock());
-  services_.supervisor_wakeup.notify();
-  is_process_crashing = true;
-  send_notice(&Worker::send_exit_notice);  // Last, because the game may hold the heap's lock.
-  std::this_thread::sleep_for(kCrashFlushTime);
 }
 
 }  // namespace tickwire

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "runtime/disk/journal_thread.h"
-#include "runtime/process/game_watchdog.h"
+#include "runtime/game/game_process_set.h"
 #include "runtime/process/service_thread.h"
 #include "runtime/system/background_threads.h"
 
@@ -25,14 +25,11 @@ class WorkerThread final : public ServiceThread<Worker, WorkerIo> {
 
  private:
   DatagramSink& get_client_sink() override { return network_.get_client_sink(); }
-  void flush_peer_output() override { network_.flush_peer_output(); }
   void append_journal_record(ByteSpan record, bool is_urgent) override;
   void start_journal_commit() override { needs_journal_commit_ = true; }
   void submit_background_task(std::uint64_t task_id, BackgroundWork kind,
                               std::function<void()> task) override;
-  Duration read_background_cpu_wait(std::uint64_t task_id) override {
-    return background_.read_cpu_wait(task_id);
-  }
+  std::unique_ptr<GameProcess> start_game_process(std::uint64_t id) override;
   void record_tick_delay(TickStage stage, Duration delay) override;
   void record_work(WorkKind kind, std::size_t count) override;
 
@@ -42,32 +39,27 @@ class WorkerThread final : public ServiceThread<Worker, WorkerIo> {
   void deliver_peer_input();
   void deliver_client_input();
   void deliver_notifications();
+  void deliver_game_activity();
   void run_task();
   void record_busy_time(Duration duration);
   void publish_state(TimePoint now);
   void publish_report(TimePoint now);
-  void handle_crash();
-  void send_notice(void (Worker::*send)());
 
   WorkerOptions options_;
   JournalQueue& journal_;
   std::atomic<bool> is_drained_ = false;
   std::atomic<bool> is_stopping_ = false;
-  // Set by a level load that has crashed, whose thread may outlive this object.
-  std::shared_ptr<std::atomic<std::uint64_t>> crashed_task_id_ =
-      std::make_shared<std::atomic<std::uint64_t>>();
 
   // Used only on the worker's thread.
   BackgroundThreads background_{wakeup_};
+  GameProcessSet games_{services_.fork_server};
   std::optional<Worker> worker_;
-  std::optional<GameWatchdog> watchdog_;
   JournalProgress journal_progress_;
   bool needs_journal_commit_ = false;
   bool is_peer_socket_flooded_ = false;
   bool is_client_socket_flooded_ = false;
   Duration cpu_time_at_report_{};
-  Duration client_input_time_{};               // In this iteration of the loop.
-  std::atomic<bool> is_running_task_ = false;  // Read by the crash handler.
+  Duration client_input_time_{};  // In this iteration of the loop.
 
   std::thread thread_;
 };

@@ -1,6 +1,5 @@
 #include "runtime/system/background_threads.h"
 
-#include <fmt/core.h>
 #include <pthread.h>
 #include <sched.h>
 #include <unistd.h>
@@ -9,7 +8,6 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
-#include <fstream>
 #include <mutex>
 #include <thread>
 
@@ -31,8 +29,6 @@ struct BackgroundThreads::Notifier {
 struct BackgroundThreads::Task {
   std::uint64_t id = 0;
   std::function<void()> function;
-  TimePoint start_deadline;
-  bool has_thread = false;
   clockid_t cpu_clock{};             // Valid once `thread_id` is set.
   std::atomic<pid_t> thread_id = 0;  // 0 before the start.
   bool has_final_priority = false;
@@ -78,13 +74,16 @@ BackgroundThreads::~BackgroundThreads() {
 }
 
 void BackgroundThreads::start_task(std::uint64_t task_id, std::function<void()> function,
-                                   bool keeps_priority, TimePoint start_deadline) {
+                                   bool keeps_priority) {
   const auto task = tasks_.emplace_back(std::make_shared<Task>());
   task->id = task_id;
   task->function = std::move(function);
-  task->start_deadline = start_deadline;
   task->has_final_priority = keeps_priority;
-  start_thread(task);
+  ++running_task_count;
+  if (!start_detached_thread([task, notifier = notifier_] { run_task(*task, *notifier); })) {
+    task->has_final_priority = true;
+    reserve_queue_->push(task);
+  }
 }
 
 void BackgroundThreads::run_task(Task& task, Notifier& notifier) {
@@ -99,28 +98,9 @@ void BackgroundThreads::run_task(Task& task, Notifier& notifier) {
   --running_task_count;
 }
 
-void BackgroundThreads::start_thread(const std::shared_ptr<Task>& task) {
-  ++running_task_count;
-  task->has_thread =
-      start_detached_thread([task, notifier = notifier_] { run_task(*task, *notifier); });
-  if (!task->has_thread && task->start_deadline == kNever) {
-    task->has_thread = task->has_final_priority = true;
-    reserve_queue_->push(task);
-  } else if (!task->has_thread) {
-    --running_task_count;
-    start_retry_time_ = read_monotonic_clock() + kStartRetryInterval;
-  }
-}
-
 std::vector<std::uint64_t> BackgroundThreads::poll_tasks() {
   std::vector<std::uint64_t> completed_ids;
   std::erase_if(tasks_, [&](const std::shared_ptr<Task>& task) {
-    if (!task->has_thread && read_monotonic_clock() >= start_retry_time_) {
-      start_thread(task);
-    }
-    if (!task->has_thread && read_monotonic_clock() >= task->start_deadline) {
-      task->is_complete = true;
-    }
     if (task->is_complete) {
       completed_ids.push_back(task->id);
       return true;
@@ -135,16 +115,6 @@ std::vector<std::uint64_t> BackgroundThreads::poll_tasks() {
     return false;
   });
   return completed_ids;
-}
-
-Duration BackgroundThreads::read_cpu_wait(std::uint64_t task_id) const {
-  std::int64_t run_ns = 0;
-  std::int64_t wait_ns = 0;
-  if (const auto task = std::ranges::find(tasks_, task_id, &Task::id); task != tasks_.end()) {
-    std::ifstream(fmt::format("/proc/self/task/{}/schedstat", (*task)->thread_id.load())) >>
-        run_ns >> wait_ns;
-  }
-  return std::chrono::nanoseconds(wait_ns);
 }
 
 bool BackgroundThreads::wait_for_all_tasks(Duration timeout) {

@@ -1,5 +1,5 @@
-// Runs each of a worker's background tasks on a thread of its own, so that a level load, which may
-// block for seconds or never return, delays no other task.
+// Runs each of a worker's background tasks on a thread of its own, so that a long one delays
+// no other task.
 #pragma once
 
 #include <functional>
@@ -16,25 +16,19 @@ namespace tickwire {
 class BackgroundThreads {
  public:
   static constexpr Duration kNormalPriorityCpuTime = 10ms;
-  static constexpr Duration kStartRetryInterval = 10ms;
 
   // Notifies `wakeup`, which must outlive this object, after each task.
   explicit BackgroundThreads(const WakeupEvent& wakeup);
   // Does not wait for the tasks.
   ~BackgroundThreads();
 
-  // A task that `keeps_priority` never changes to SCHED_IDLE. If the system refuses a thread, a
-  // task without a `start_deadline` runs on a reserve thread, after the earlier such tasks. For any
-  // other, `poll_tasks` retries until the deadline, and then reports it as complete without running
-  // it.
+  // A task that `keeps_priority` never changes to SCHED_IDLE. If the system refuses a thread, the
+  // task runs on a reserve thread, after the earlier such tasks.
   void start_task(std::uint64_t task_id, std::function<void()> function,
-                  bool keeps_priority = false, TimePoint start_deadline = kNever);
+                  bool keeps_priority = false);
   // Returns the ids of the tasks that have completed since the last call, and lowers the priority
   // of those that have used their CPU time.
   std::vector<std::uint64_t> poll_tasks();
-
-  // Returns the time for which a running task has waited for a core. Reads a file of /proc.
-  [[nodiscard]] Duration read_cpu_wait(std::uint64_t task_id) const;
 
   // Returns false if a task of any instance is still running after `timeout`.
   static bool wait_for_all_tasks(Duration timeout);
@@ -45,12 +39,10 @@ class BackgroundThreads {
   struct ReserveQueue;
 
   static void run_task(Task& task, Notifier& notifier);
-  void start_thread(const std::shared_ptr<Task>& task);
 
   std::shared_ptr<Notifier> notifier_;
   std::shared_ptr<ReserveQueue> reserve_queue_;
   std::vector<std::shared_ptr<Task>> tasks_;
-  TimePoint start_retry_time_;
 };
 
 }  // namespace tickwire

@@ -3,22 +3,75 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "runtime/system/system.h"
 
 namespace tickwire {
 
-ProcessUsage read_process_usage(pid_t pid) {
+Duration read_process_cpu_time(pid_t pid) {
   clockid_t clock{};
   timespec cpu_time{};
   if (clock_getcpuclockid(pid, &clock) == 0) {
     clock_gettime(clock, &cpu_time);
   }
+  return from_timespec(cpu_time);
+}
+
+ProcessUsage read_process_usage(pid_t pid) {
   std::uint64_t total_page_count = 0;
   std::uint64_t resident_page_count = 0;
   std::ifstream("/proc/" + std::to_string(pid) + "/statm") >> total_page_count >>
       resident_page_count;
-  return {from_timespec(cpu_time), resident_page_count * sysconf(_SC_PAGESIZE)};
+  return {read_process_cpu_time(pid), resident_page_count * sysconf(_SC_PAGESIZE)};
+}
+
+ProcessUsage read_descendant_usage(pid_t pid, bool reads_memory) {
+  constexpr int kFieldsBeforeChildTimes = 13;  // After the command's name.
+  ProcessUsage usage;
+  for (const pid_t child : list_child_processes(pid)) {
+    const std::string directory = "/proc/" + std::to_string(child);
+    std::string word;
+    std::getline(std::ifstream(directory + "/stat"), word);
+    std::istringstream fields(word.substr(word.rfind(')') + 1));
+    for (int index = 0; index < kFieldsBeforeChildTimes; ++index) {
+      fields >> word;
+    }
+    std::int64_t user_tick_count = 0;
+    std::int64_t system_tick_count = 0;
+    fields >> user_tick_count >> system_tick_count;
+    std::ifstream mappings(reads_memory ? directory + "/smaps_rollup" : "");
+    while (mappings >> word && word != "Pss:") {
+    }
+    std::uint64_t proportional_kib = 0;
+    mappings >> proportional_kib;
+    usage += {read_process_cpu_time(child) +
+                  (user_tick_count + system_tick_count) * Duration(1s) / sysconf(_SC_CLK_TCK),
+              proportional_kib * 1024};
+    usage += read_descendant_usage(child, reads_memory);
+  }
+  return usage;
+}
+
+std::vector<pid_t> list_child_processes(pid_t pid) {
+  std::vector<pid_t> children;
+  for (const std::filesystem::path& thread : list_thread_directories(pid)) {
+    std::ifstream file(thread / "children");
+    for (pid_t child = 0; file >> child;) {
+      children.push_back(child);
+    }
+  }
+  return children;
+}
+
+std::vector<std::filesystem::path> list_thread_directories(pid_t pid) {
+  std::vector<std::filesystem::path> directories;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc/" + std::to_string(pid) + "/task", error);
+       entry != end(entry); entry.increment(error)) {
+    directories.push_back(entry->path());
+  }
+  return directories;
 }
 
 }  // namespace tickwire

@@ -3,6 +3,8 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <filesystem>
+#include <vector>
 
 #include "tickwire/types.h"
 
@@ -19,7 +21,13 @@ struct ProcessUsage {
   }
 };
 
-// Returns zeros if there is no such process.
+// These return zeros or nothing if there is no such process.
 ProcessUsage read_process_usage(pid_t pid);
+Duration read_process_cpu_time(pid_t pid);
+// Sums the descendants of `pid`, with the children that they have reaped. A page that several
+// processes share counts proportionally.
+ProcessUsage read_descendant_usage(pid_t pid, bool reads_memory = true);
+std::vector<pid_t> list_child_processes(pid_t pid);
+std::vector<std::filesystem::path> list_thread_directories(pid_t pid);
 
 }  // namespace tickwire

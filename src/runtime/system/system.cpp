@@ -6,6 +6,7 @@
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -21,6 +22,12 @@ Duration read_thread_cpu_time() {
   timespec value{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &value);
   return from_timespec(value);
+}
+
+void consume_cpu_time(Duration duration) {
+  for (const Duration end_time = read_thread_cpu_time() + duration;
+       read_thread_cpu_time() < end_time;) {
+  }
 }
 
 timespec to_timespec(Duration duration) {
@@ -112,6 +119,14 @@ FileDescriptor::~FileDescriptor() {
   if (is_open()) {
     close(value_);
   }
+}
+
+Result<std::array<FileDescriptor, 2>> create_socket_pair() {
+  std::array<int, 2> descriptors{};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, descriptors.data()) != 0) {
+    return make_system_error("socketpair");
+  }
+  return std::array{FileDescriptor(descriptors[0]), FileDescriptor(descriptors[1])};
 }
 
 Status write_all(const FileDescriptor& file, ByteSpan bytes, const std::string& path) {

@@ -1,6 +1,7 @@
 // Clocks, file descriptors and errors of the operating system.
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -16,6 +17,8 @@ inline TimePoint read_monotonic_clock() { return std::chrono::steady_clock::now(
 inline WallTime read_wall_clock() { return std::chrono::system_clock::now(); }
 // The user and system time of the calling thread.
 Duration read_thread_cpu_time();
+// Spins until that time has risen by `duration`.
+void consume_cpu_time(Duration duration);
 
 timespec to_timespec(Duration duration);
 inline Duration from_timespec(const timespec& value) {
@@ -58,6 +61,9 @@ class FileDescriptor {
  private:
   int value_ = -1;
 };
+
+// Returns two connected SOCK_SEQPACKET sockets.
+Result<std::array<FileDescriptor, 2>> create_socket_pair();
 
 // Writes all of `bytes`, continuing after a partial write. `path` names the file in the error.
 Status write_all(const FileDescriptor& file, ByteSpan bytes, const std::string& path);

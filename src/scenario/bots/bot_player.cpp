@@ -115,7 +115,7 @@ void BotPlayer::handle_command(const PlayerCommand& command, TimePoint now) {
                      stop_with_notice(PlayerNotice::Kind::kDisconnected, status.get_message());
                    }
                  },
-                 [&](const CrashGame&) { must_crash_game_ = true; },
+                 [&](const CrashGame& crash) { pending_game_fault_ = crash.fault; },
                  [&](const StartBlackout& blackout) {
                    link_.add_blackout(blackout.interval.start, blackout.interval.end);
                  },
@@ -261,12 +261,13 @@ void BotPlayer::read_socket() {
 
 void BotPlayer::submit_inputs() {
   const TimePoint client_time = get_client_time();
-  if (must_crash_game_) {
-    const ByteSpan command = to_byte_span(kCrashCommand);
+  if (pending_game_fault_) {
+    const ByteSpan command =
+        to_byte_span(kFaultCommands.at(static_cast<std::size_t>(*pending_game_fault_)));
     if (const Result<InputSequence> sequence = client_->submit_command(command, client_time);
         sequence.is_ok()) {
       history_.record_command(*sequence, command, now_);
-      must_crash_game_ = false;
+      pending_game_fault_.reset();
     }
   }
   while (input_phase_ == InputPhase::kPlaying && client_->is_input_due(client_time)) {

@@ -95,7 +95,7 @@ class BotPlayer final : private ClientListener {
   TimePoint next_read_time_ = now_;
   InputPhase input_phase_ = InputPhase::kPlaying;
   bool is_leaving_ = false;
-  bool must_crash_game_ = false;
+  std::optional<GameFault> pending_game_fault_;
   std::vector<TimeInterval> resume_windows_;
   std::optional<ExternalFault> external_fault_;  // Until the client has resumed.
   std::optional<TrafficSecond> previous_second_;

@@ -4,6 +4,7 @@
 #include <string>
 #include <variant>
 
+#include "match/fault_injection.h"
 #include "scenario/time_interval.h"
 
 namespace tickwire {
@@ -29,7 +30,9 @@ struct CrashClient {};
 // Submits no further input, and reports kInputsDrained once every input is acknowledged.
 struct StopInputs {};
 struct RebindSocket {};
-struct CrashGame {};
+struct CrashGame {
+  GameFault fault = GameFault::kCrash;
+};
 struct StartBlackout {
   TimeInterval interval;
 };

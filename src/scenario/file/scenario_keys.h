@@ -39,6 +39,8 @@ inline constexpr auto kFaultActionNames = std::to_array<std::string_view>({"kill
                                                                            "rebind",
                                                                            "client_restart",
                                                                            "game_crash",
+                                                                           "game_kill",
+                                                                           "game_hang",
                                                                            "event_storm",
                                                                            "join_storm",
                                                                            "delete_record",

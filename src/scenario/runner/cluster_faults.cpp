@@ -81,7 +81,7 @@ void ClusterFaults::start_store_fault(int member_index, const Fault& fault, Time
   timers_.run_at(end_time, [this, member_index] { update_store_member(member_index); });
 }
 
-bool ClusterFaults::handle_node_exit(int node_index, TimePoint restart_time) {
+bool ClusterFaults::handle_node_exit(int node_index) {
   Node& node = nodes_.at(node_index);
   if (node.stop_action && is_kill(*node.stop_action)) {
     return false;
@@ -92,7 +92,7 @@ bool ClusterFaults::handle_node_exit(int node_index, TimePoint restart_time) {
         {{.action = FaultAction::kKill}, TimeInterval::of_instant(timers_.get_now())});
     return false;
   }
-  add_node_fault(node_index, {.action = FaultAction::kKill}, restart_time);
+  add_node_fault(node_index, {.action = FaultAction::kKill}, kNever);
   return true;
 }
 

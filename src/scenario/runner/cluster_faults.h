@@ -41,7 +41,7 @@ class ClusterFaults {
     full_store_intervals_.push_back(interval);
   }
   // Counts as a kill. Returns false if a fault explains the exit.
-  bool handle_node_exit(int node_index, TimePoint restart_time);
+  bool handle_node_exit(int node_index);
   void handle_node_restart(int node_index);
 
   [[nodiscard]] std::span<const AppliedFault> get_faults(int node_index) const;

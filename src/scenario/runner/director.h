@@ -49,7 +49,7 @@ class Director {
   void handle_control_response(std::uint64_t request_id, const ControlResponse& response,
                                TimePoint now);
   void handle_node_event(int node_index, const NodeEvent& event, TimePoint now);
-  // Reports an exit that `stop_node` did not ask for, such as a crash of the game.
+  // Reports an exit that `stop_node` did not ask for.
   void handle_node_exit(int node_index, TimePoint now);
   // Reports that the process which `restart_node` asked for has started.
   void handle_node_restart(int node_index, TimePoint now);

@@ -124,8 +124,7 @@ Scenario adapt_scenario(Scenario scenario, const ExternalNodes& nodes,
           fmt::format("skipping the fault \"{}\" at {} s: the cluster is external",
                       to_string(fault.action), fault.at_s));
     }
-    return needs_cluster ||
-           (fault.action == FaultAction::kGameCrash && options.director.shard_index != 0);
+    return needs_cluster || (is_game_fault(fault.action) && options.director.shard_index != 0);
   });
   return scenario;
 }

@@ -4,15 +4,12 @@
 
 #include <numeric>
 
-#include "scenario/check/known_issue.h"
 #include "test_support/fault_commands.h"
 
 namespace tickwire {
 namespace {
 
 constexpr Duration kClientFaultTimeout = 1500ms;
-// A standby that cannot act for this long around a crash may miss the crash notice.
-constexpr Duration kCrashNoticeTime = 500ms;
 constexpr Duration kSpectatorDelay = 1s;
 constexpr std::size_t kMaxNamedNodeCount = 4;
 
@@ -52,11 +49,13 @@ void FaultSchedule::handle_node_event(int node_index, const NodeEvent& event) {
       start_fault(*fault, node_index);
     }
   }
-  if (event.kind == NodeEventKind::kPrimaryChanged) {
-    if (const auto match = std::ranges::find(state_.matches, event.match_id, &TrackedMatch::id);
-        match != state_.matches.end()) {
-      handle_promotion(*match, node_index);
-    }
+  if (event.kind != NodeEventKind::kPrimaryChanged && event.kind != NodeEventKind::kGameCrashed) {
+    return;
+  }
+  if (const auto match = std::ranges::find(state_.matches, event.match_id, &TrackedMatch::id);
+      match != state_.matches.end()) {
+    event.kind == NodeEventKind::kPrimaryChanged ? handle_promotion(*match, node_index)
+                                                 : handle_game_crash(*match, event);
   }
 }
 
@@ -79,21 +78,12 @@ void FaultSchedule::handle_promotion(TrackedMatch& match, int node_index) {
 }
 
 void FaultSchedule::handle_node_exit(int node_index) {
-  const TimePoint restart_time =
-      last_game_crash_ == nullptr ? kNever : get_end_time(*last_game_crash_);
-  if (!state_.faults.handle_node_exit(node_index, restart_time)) {
+  if (!state_.faults.handle_node_exit(node_index)) {
     return;
   }
-  if (pending_game_crash_count_ > 0) {
-    --pending_game_crash_count_;
-  } else {
-    state_.record.failures.push_back(
-        mark_known_issue(may_have_lost_crash_notice() ? "CrashOfACutOffPrimaryCostsOneNode" : "",
-                         fmt::format("{} exited {:.3f} s after the start, and no fault explains it",
-                                     state_.host.get_node_name(node_index),
-                                     to_seconds(state_.get_now() - state_.start_time))));
-  }
-  last_exit_time_ = state_.get_now();
+  state_.record.failures.push_back(fmt::format(
+      "{} exited {:.3f} s after the start, and no fault explains it",
+      state_.host.get_node_name(node_index), to_seconds(state_.get_now() - state_.start_time)));
   for (TrackedMatch& match : state_.matches) {
     if (is_running(match) && match.primary_node == node_index) {
       handle_primary_fault(match, {.action = FaultAction::kKill});
@@ -101,12 +91,13 @@ void FaultSchedule::handle_node_exit(int node_index) {
   }
 }
 
-// One crashing input may take one node, because the next primary evicts the player. It takes
-// another if a fault at the time of that exit kept the crash notice from the next primary.
-bool FaultSchedule::may_have_lost_crash_notice() const {
-  return last_game_crash_ != nullptr && last_exit_time_ &&
-         TimeInterval{*last_exit_time_ - kCrashNoticeTime, *last_exit_time_ + kCrashNoticeTime}
-             .overlaps_any(replica_fault_intervals_);
+void FaultSchedule::handle_game_crash(TrackedMatch& match, const NodeEvent& event) {
+  if (!crashing_match_ids_.contains(match.id)) {
+    state_.record.failures.push_back(
+        fmt::format("the game of {} crashed {:.3f} s after the start, and no fault explains it: {}",
+                    match.id, to_seconds(state_.get_now() - state_.start_time), event.detail));
+  }
+  handle_primary_fault(match, {.action = FaultAction::kDrain});  // Both end in a handover.
 }
 
 void FaultSchedule::schedule_fault(const Fault& fault, TimePoint time) {
@@ -153,9 +144,6 @@ std::string FaultSchedule::start_cluster_fault(const Fault& fault,
     if (state_.faults.start_node_fault(node, fault, end_time)) {
       names.push_back(state_.host.get_node_name(node));
       hit_nodes.insert(node);
-      if (disables_replicas(fault, state_.scenario)) {
-        replica_fault_intervals_.push_back({state_.get_now(), end_time});
-      }
     }
   }
   for (TrackedMatch& match : state_.matches) {
@@ -221,9 +209,15 @@ std::string FaultSchedule::start_match_fault(const Fault& fault) {
     return {};
   }
   state_.clients[*player].crashes_game = true;
-  last_game_crash_ = &fault;
-  ++pending_game_crash_count_;
-  roster_.send_command(*player, CrashGame{});
+  crashing_match_ids_.insert(match->id);
+  GameFault game_fault =
+      fault.action == FaultAction::kGameKill ? GameFault::kKill : GameFault::kCrash;
+  if (fault.action == FaultAction::kGameHang) {  // The node reports it only after the tick timeout.
+    game_fault = GameFault::kHang;
+    roster_.exclude_match(*match, {state_.get_now(), state_.get_now() + kPrimaryFaultTimeout});
+    match->stall_fault_times.push_back(state_.get_now());
+  }
+  roster_.send_command(*player, CrashGame{game_fault});
   return state_.clients[*player].start.player_id;
 }
 

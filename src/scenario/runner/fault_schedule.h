@@ -24,7 +24,6 @@ class FaultSchedule {
     std::set<int> store_members;
   };
 
-  [[nodiscard]] bool may_have_lost_crash_notice() const;
   void schedule_fault(const Fault& fault, TimePoint time);
   // `trigger_node` reported the event that the fault waited for.
   void start_fault(const Fault& fault, std::optional<int> trigger_node);
@@ -41,6 +40,7 @@ class FaultSchedule {
   [[nodiscard]] std::vector<int> list_standby_nodes() const;
   [[nodiscard]] std::vector<int> list_witness_nodes() const;
   void handle_promotion(TrackedMatch& match, int node_index);
+  void handle_game_crash(TrackedMatch& match, const NodeEvent& event);
   void expect_resume(const TrackedMatch& match);
   void set_resume_deadlines(ClientIndex client);
   void handle_only_standby_fault(TrackedMatch& match);
@@ -52,10 +52,7 @@ class FaultSchedule {
   PlayerRoster& roster_;
   std::vector<const Fault*> waiting_faults_;
   std::size_t next_match_number_;
-  const Fault* last_game_crash_ = nullptr;
-  int pending_game_crash_count_ = 0;
-  std::optional<TimePoint> last_exit_time_;  // Of a node that exited by itself.
-  std::vector<TimeInterval> replica_fault_intervals_;
+  std::set<std::string> crashing_match_ids_;  // Of the matches with an injected game fault.
 };
 
 }  // namespace tickwire

@@ -10,6 +10,7 @@ struct CpuCosts {
   Duration wakeup = 40us;  // After a wait.
   Duration task = 500ns;   // Each pass of the worker's loop.
   Duration match_tick = 57us;
+  Duration game_round_trip{};  // From a request to a game process until its response.
   // To encode a state frame on the primary, and to apply it on a standby.
   Duration state_frame = 30us;
   Duration state_delta_byte = 6ns;

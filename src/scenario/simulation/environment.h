@@ -39,8 +39,6 @@ struct SimulatedClusterOptions {
 // Times are the simulation's, not a machine's.
 struct ClusterObserver {
   std::function<void(int node_index, const NodeEvent& event)> handle_event{};
-  // The game has crashed the node's process.
-  std::function<void(int node_index)> handle_crash{};
   std::function<void(int node_index)> handle_restart{};
   // The exception: it is called from within a worker.
   std::function<void(Duration delay)> record_tick_start_delay{};

@@ -50,9 +50,6 @@ TimePoint SimulatedControlPlane::run_task(TimePoint /*now*/) {
 }
 
 void SimulatedControlPlane::complete_request(std::uint64_t request_id, ControlResponse response) {
-  if (has_crashed()) {
-    return;
-  }
   auto entry = callbacks_.extract(request_id);
   check(!entry.empty(), "the control plane has answered a request twice");
   post_callback(cpu_time_ + kApiLatency, [callback = std::move(entry.mapped()),

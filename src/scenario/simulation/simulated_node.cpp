@@ -243,7 +243,6 @@ void SimulatedNode::deliver_local_message(std::size_t thread_index, LocalMessage
 
 void SimulatedNode::start_process() {
   const int worker_count = environment_.options.cluster.threads_per_node;
-  process_.has_crashed = false;
   const Result<StoreId> store_id = read_store_id_file(*disk_);
   process_.store_id = std::make_shared<StoreId>(store_id.is_ok() ? *store_id : 0);
   process_.unwritten_store_id_files = *process_.store_id == 0 ? disk_.get() : nullptr;
@@ -270,23 +269,14 @@ void SimulatedNode::start_process() {
       environment_, process_, make_thread_options(worker_count), std::move(endpoints));
 }
 
+void SimulatedNode::kill_games() { std::ranges::for_each(workers_, &SimulatedWorker::kill_games); }
+
 void SimulatedNode::handle_exit_request() {
-  if (!is_running()) {
+  if (!is_running() || !control_plane_->get_service().is_stopped()) {
     return;
   }
   const bool restarts = is_restart_pending_;
-  const bool has_crashed = process_.has_crashed;
-  if (has_crashed) {
-    std::ranges::for_each(workers_, &SimulatedWorker::handle_process_crash);
-    kill();
-  } else if (control_plane_->get_service().is_stopped()) {
-    shut_down();
-  } else {
-    return;
-  }
-  if (has_crashed && environment_.observer.handle_crash) {
-    environment_.observer.handle_crash(process_.node_index);
-  }
+  shut_down();
   if (restarts) {
     restart();
   }

@@ -42,6 +42,7 @@ class SimulatedNode {
 
   // These do nothing to a process that is not running.
   void kill();
+  void kill_games();
   void set_keyring(const std::shared_ptr<const Keyring>& keyring);
   void start_cordon();
   void start_drain();

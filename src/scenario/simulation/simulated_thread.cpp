@@ -69,7 +69,7 @@ void SimulatedThread<Service, Io>::apply_effects() {
 
 template <class Service, class Io>
 TimePoint SimulatedThread<Service, Io>::run_step(TimePoint now) {
-  if (process_.conditions.is_paused || has_crashed()) {
+  if (process_.conditions.is_paused) {
     return kNever;
   }
   if (now < cpu_time_) {
@@ -111,7 +111,7 @@ void SimulatedThread<Service, Io>::send_from_sink(Sink& sink, const SimulatedSoc
         previous_destination != nullptr && *previous_destination == destination;
     previous_destination = &destination;
     cpu_time_ += costs.datagram_send + (continues_batch ? Duration{} : costs.send_batch);
-    if (!is_blocked && !has_game_crashed_ && enter_egress_queue(payload.size())) {
+    if (!is_blocked && enter_egress_queue(payload.size())) {
       apply_effect([this, &socket, path, address = destination, bytes = std::move(payload),
                     time = std::max(cpu_time_, egress_end_time_)]() mutable {
         environment_.network.send_datagram(socket.get_address(), address, std::move(bytes), time,
@@ -143,8 +143,7 @@ template <class Service, class Io>
 void SimulatedThread<Service, Io>::submit_store_request(std::uint64_t request_id,
                                                         StoreRequest request) {
   const NodeConditions& conditions = process_.conditions;
-  if (conditions.blocks_cluster_output || conditions.is_partitioned || conditions.blocks_store ||
-      has_crashed()) {
+  if (conditions.blocks_cluster_output || conditions.is_partitioned || conditions.blocks_store) {
     return;
   }
   const auto respond = [this, lifetime = std::weak_ptr(lifetime_),
@@ -170,9 +169,6 @@ void SimulatedThread<Service, Io>::submit_store_request(std::uint64_t request_id
 
 template <class Service, class Io>
 void SimulatedThread<Service, Io>::submit_archive_task(std::uint64_t task_id, ArchiveTask task) {
-  if (has_crashed()) {
-    return;
-  }
   const auto run_task = [this, task_id, task = std::move(task)](ArchiveStore& store) {
     task(store);
     post_message([task_id](Service& service, TimePoint now) {
@@ -187,16 +183,14 @@ void SimulatedThread<Service, Io>::submit_archive_task(std::uint64_t task_id, Ar
 template <class Service, class Io>
 void SimulatedThread<Service, Io>::send_local_message(std::size_t destination_index,
                                                       LocalMessage message) {
-  if (!has_crashed()) {
-    post_own_callback(cpu_time_, [this, destination_index, message = std::move(message)]() mutable {
-      process_.deliver_local_message(destination_index, std::move(message));
-    });
-  }
+  post_own_callback(cpu_time_, [this, destination_index, message = std::move(message)]() mutable {
+    process_.deliver_local_message(destination_index, std::move(message));
+  });
 }
 
 template <class Service, class Io>
 void SimulatedThread<Service, Io>::report_event(const NodeEvent& event) {
-  if (has_crashed() || !environment_.observer.handle_event) {
+  if (!environment_.observer.handle_event) {
     return;
   }
   NodeEvent converted = event;

@@ -19,8 +19,7 @@ struct ProcessContext {
   std::unique_ptr<SimulatedJournal> journal;
   std::shared_ptr<std::uint64_t> store_id;  // As in `execute_sql_request`.
   FileSystem* unwritten_store_id_files = nullptr;
-  bool has_crashed = false;
-  // Called when the game has crashed or the node has stopped. It must not destroy the caller.
+  // Called when the node has stopped. It must not destroy the caller.
   std::function<void()> request_exit;
   std::function<void(std::size_t destination_index, LocalMessage)> deliver_local_message;
 };
@@ -73,7 +72,6 @@ class SimulatedThread : protected Io, private BatchTask {
   void send_peer_datagrams();
   void send_from_sink(Sink& sink, const SimulatedSocket& socket, const PathOptions& path,
                       bool is_blocked);
-  [[nodiscard]] bool has_crashed() const { return has_game_crashed_ || process_.has_crashed; }
   [[nodiscard]] TimePoint get_local_time() const { return process_.clock.to_local(cpu_time_); }
 
   SimulationEnvironment& environment_;
@@ -82,7 +80,6 @@ class SimulatedThread : protected Io, private BatchTask {
   // The simulation time up to which the thread is busy. It runs ahead of the event queue by the
   // cost of the current task.
   TimePoint cpu_time_;
-  bool has_game_crashed_ = false;
   std::unique_ptr<Service> service_;
 
  private:

@@ -6,11 +6,6 @@
 #include "runtime/network/worker_network.h"
 
 namespace tickwire {
-namespace {
-
-constexpr Duration kLoadCrashReportTime = 300ms;
-
-}  // namespace
 
 SimulatedWorker::SimulatedWorker(SimulationEnvironment& environment, ProcessContext& process,
                                  WorkerOptions options)
@@ -20,7 +15,6 @@ SimulatedWorker::SimulatedWorker(SimulationEnvironment& environment, ProcessCont
       worker_index_(options.worker_index),
       client_socket_(environment.network, options.endpoint.client_address,
                      [this](TimePoint time) { timer_.schedule(get_client_poll_time(time)); }) {
-  options.crash_hook = [this] { handle_game_crash(); };
   game_.create_match = [this](const MatchInfo& info) -> Result<MatchSetup> {
     if (process_.conditions.fails_game_load) {
       return Status(StatusCode::kNotFound, kInjectedLoadError);
@@ -71,44 +65,34 @@ void SimulatedWorker::send_datagrams() {
                  process_.conditions.blocks_client_output);
 }
 
-// Does what the runtime's signal handler does. The call then returns into the worker, whose
-// remaining output is discarded.
-void SimulatedWorker::handle_game_crash() {
-  if (!has_crashed()) {
-    if (!process_.conditions.omits_crash_notices) {
-      service_->send_crash_notice();
-      service_->send_exit_notice();
-      send_datagrams();
-    }
-    has_game_crashed_ = true;
-    apply_effect([this] {
-      process_.has_crashed = true;
-      process_.request_exit();
+std::unique_ptr<GameProcess> SimulatedWorker::start_game_process(std::uint64_t id) {
+  const auto schedule_activity = [this, id](TimePoint time) {
+    post_own_callback(std::max(time, environment_.queue.get_time()), [this, id] {
+      post_message([id](Worker& worker, TimePoint now) { worker.handle_game_activity(id, now); });
     });
-  }
+  };
+  auto process = std::make_unique<SimulatedGameProcess>(
+      SimulatedGameProcess::Host{game_, environment_.options.costs, process_.conditions, cpu_time_,
+                                 schedule_activity, [this, id] { games_.erase(id); }});
+  games_[id] = process.get();
+  return process;
 }
 
-void SimulatedWorker::handle_process_crash() {
-  if (!has_game_crashed_ && !process_.conditions.omits_crash_notices) {
-    cpu_time_ = std::max(cpu_time_, environment_.queue.get_time());
-    service_->send_exit_notice();
-    send_datagrams();
+void SimulatedWorker::kill_games() {
+  for (const auto& [id, game] : games_) {
+    game->kill();
   }
 }
 
 void SimulatedWorker::append_journal_record(ByteSpan record, bool /*is_urgent*/) {
-  if (!has_crashed()) {
-    apply_effect([this, bytes = Bytes(record.begin(), record.end()), time = cpu_time_] {
-      environment_.monitor.handle_journal_record(process_.node_index, bytes);
-      process_.journal->append_record(worker_index_, bytes, time);
-    });
-  }
+  apply_effect([this, bytes = Bytes(record.begin(), record.end()), time = cpu_time_] {
+    environment_.monitor.handle_journal_record(process_.node_index, bytes);
+    process_.journal->append_record(worker_index_, bytes, time);
+  });
 }
 
 void SimulatedWorker::start_journal_commit() {
-  if (!has_crashed()) {
-    apply_effect([this, time = cpu_time_] { process_.journal->request_commit(time); });
-  }
+  apply_effect([this, time = cpu_time_] { process_.journal->request_commit(time); });
 }
 
 // A background thread has a core of its own. Its task runs now, and completes after its cost.
@@ -118,38 +102,10 @@ void SimulatedWorker::submit_background_task(std::uint64_t task_id, BackgroundWo
   if (kind == BackgroundWork::kDestruction) {
     return;
   }
-  const CpuCosts& costs = environment_.options.costs;
-  Duration cost = costs.background_task;
-  if (kind == BackgroundWork::kGameLoad) {
-    cost += costs.game_load + process_.conditions.extra_load_cost;
-  } else if (kind == BackgroundWork::kGameRestore) {
-    cost += costs.game_restore;
-  }
-  if ((kind == BackgroundWork::kGameLoad && process_.conditions.crashes_game_load) ||
-      (kind == BackgroundWork::kGameRestore && process_.conditions.crashes_game_restore)) {
-    crash_background_task(task_id);
-    return;
-  }
-  post_own_callback(cpu_time_ + cost, [this, task_id] {
+  post_own_callback(cpu_time_ + environment_.options.costs.background_task, [this, task_id] {
     post_message([task_id](Worker& worker, TimePoint now) {
       worker.handle_background_completion(task_id, now);
     });
-  });
-}
-
-// As in the runtime, the workers run on for kLoadCrashReportTime.
-void SimulatedWorker::crash_background_task(std::uint64_t task_id) {
-  const TimePoint crash_time = cpu_time_ + process_.conditions.extra_load_cost;
-  post_own_callback(crash_time, [this, task_id] {
-    if (!process_.conditions.omits_crash_notices) {
-      post_message([task_id](Worker& worker, TimePoint /*now*/) {
-        worker.handle_background_crash(task_id);
-      });
-    }
-  });
-  post_own_callback(crash_time + kLoadCrashReportTime, [this] {
-    process_.has_crashed = true;
-    process_.request_exit();
   });
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/worker/worker.h"
+#include "scenario/simulation/simulated_game_process.h"
 #include "scenario/simulation/simulated_thread.h"
 
 namespace tickwire {
@@ -18,16 +19,15 @@ class SimulatedWorker final : public SimulatedThread<Worker, WorkerIo> {
   ~SimulatedWorker() override;
 
   [[nodiscard]] WorkerId get_id() const { return id_; }
-  // Call just before the process ends, if the game has crashed on any of its workers.
-  void handle_process_crash();
+  void kill_games();
 
  private:
   DatagramSink& get_client_sink() override { return client_sink_; }
-  void flush_peer_output() override { send_datagrams(); }
   void append_journal_record(ByteSpan record, bool is_urgent) override;
   void start_journal_commit() override;
   void submit_background_task(std::uint64_t task_id, BackgroundWork kind,
                               std::function<void()> task) override;
+  std::unique_ptr<GameProcess> start_game_process(std::uint64_t id) override;
   void record_tick_delay(TickStage stage, Duration delay) override;
   void record_work(WorkKind kind, std::size_t count) override;
 
@@ -36,14 +36,13 @@ class SimulatedWorker final : public SimulatedThread<Worker, WorkerIo> {
   // Returns the CPU time that it has charged.
   Duration deliver_client_datagrams(TimePoint now);
   void send_datagrams();
-  void handle_game_crash();
-  void crash_background_task(std::uint64_t task_id);
 
   GameDefinition game_;  // That of the environment, with injected load failures.
   WorkerId id_;
   std::size_t worker_index_;
   SimulatedSocket client_socket_;
   Sink client_sink_;
+  std::map<std::uint64_t, SimulatedGameProcess*> games_;  // By id.
 };
 
 }  // namespace tickwire

@@ -68,7 +68,6 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
         director_(scenario, *this, start_time_) {
     cluster_.set_observer(
         {.handle_event = [this](int node, const NodeEvent& event) { forward_event(node, event); },
-         .handle_crash = [this](int node) { forward_crash(node); },
          .handle_restart = [this](int node) { director_.handle_node_restart(node, get_time()); },
          .record_tick_start_delay = [this](Duration delay) { record_tick_start_delay(delay); }});
     cluster_.get_monitor().set_record_observer(
@@ -335,12 +334,6 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     run_during_scenario(get_time(), [this, summary = summarize_match(match_id, config)] {
       director_.handle_decided_record(summary, get_time());
     });
-  }
-
-  void forward_crash(int node_index) {
-    write_trace(get_node_name(node_index), "segmentation fault");
-    director_.handle_node_exit(node_index, get_time());
-    schedule_director();
   }
 
   void record_tick_start_delay(Duration delay) {

@@ -31,8 +31,11 @@ class TickHistory {
 
   // True if the newest tick can be encoded against `tick`, which must be older than it.
   [[nodiscard]] bool has_baseline(Tick tick) const {
-    return tick < newest_tick_ && newest_tick_ - tick <= log_.get_record_count();
+    return tick < newest_tick_ && newest_tick_ - tick <= log_.get_record_count() &&
+           tick >= oldest_baseline_;
   }
+  // Excludes the earlier ticks, for which the rule has no results.
+  void set_oldest_baseline(Tick tick) { oldest_baseline_ = tick; }
 
   // Turns `world`, a copy of a recorded tick, into the earlier `tick`. Requires
   // `has_baseline(tick)`.
@@ -56,6 +59,7 @@ class TickHistory {
   std::shared_ptr<const RelevanceRule> rule_;
   const World* newest_ = nullptr;
   Tick newest_tick_ = 0;
+  Tick oldest_baseline_ = 0;
   std::uint64_t epoch_ = 0;
   bool is_stepping_ = false;
   std::unique_ptr<World> copy_;  // Only with `record`.

@@ -1,4 +1,5 @@
 // The command line for the small test game. It is built twice, as two builds of that game.
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -31,9 +32,27 @@ class DivergingGame : public tickwire::test::TestGame {
   tickwire::Status load(tickwire::ByteSpan /*saved*/) override { return {}; }
 };
 
+std::string asset_loads;  // The id of each process that has loaded the shared assets.
+
+// Writes to a protected page, as a managed runtime does for a null reference.
+void recover_from_fault() {
+  constexpr std::size_t kPageBytes = 4096;
+  static void* const page = mmap(nullptr, kPageBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  std::signal(SIGSEGV, [](int /*signal_number*/) { mprotect(page, kPageBytes, PROT_READ | PROT_WRITE); });
+  *static_cast<volatile char*>(page) = 1;
+}
+
+// A sanitizer's allocator would end the process with a report instead of calling the handler.
+[[noreturn]] void exhaust_memory() {
+  while (mmap(nullptr, 16 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED) {
+  }
+  std::get_new_handler()();
+  std::abort();
+}
+
 // Never returns from the commands "loop" and "block", of a player or of the backend. After the
-// backend's command "exhaust-threads", the process can start no thread. A player's command "kill"
-// raises SIGKILL.
+// backend's command "exhaust-threads", the process
+// can start no thread. A player's commands "kill", "abort", "exit" and "allocate" end the process.
 class LoopingGame : public tickwire::test::TestGame {
  public:
   using TestGame::TestGame;
@@ -41,8 +60,14 @@ class LoopingGame : public tickwire::test::TestGame {
   void handle_player_command(tickwire::TickContext& context, tickwire::PlayerIndex player,
                              tickwire::ByteSpan command) override {
     loop_on_command(tickwire::to_string_view(command));
-    if (tickwire::to_string_view(command) == "kill") {
+    if (const std::string_view text = tickwire::to_string_view(command); text == "kill") {
       std::raise(SIGKILL);
+    } else if (text == "abort") {
+      std::abort();
+    } else if (text == "exit") {
+      _exit(7);
+    } else if (text == "allocate") {
+      exhaust_memory();
     }
     TestGame::handle_player_command(context, player, command);
   }
@@ -51,18 +76,35 @@ class LoopingGame : public tickwire::test::TestGame {
     loop_on_command(command);
     if (command == "exhaust-threads") {
       static const tickwire::test::ThreadStartFailure failure;
+    } else if (command == "recover-from-fault") {
+      recover_from_fault();
+    } else if (command == "get-asset-loads") {
+      context.set_command_reply(asset_loads);
     }
     TestGame::handle_backend_command(context, command);
   }
 
  private:
-  // ThreadSanitizer delivers signals only in calls that it intercepts.
   static void loop_on_command(std::string_view command) {
     while (command == "loop" && std::clock() != -1) {
     }
     while (command == "block") {
       pause();
     }
+  }
+};
+
+// Never returns from a step once a player has been seated for a second.
+class LoopingStepGame : public tickwire::test::TestGame {
+ public:
+  using TestGame::TestGame;
+
+  void step(tickwire::TickContext& context) override {
+    const tickwire::World& world = context.get_world();
+    const tickwire::ObjectId avatar = world.get_viewer(0).avatar;
+    while (world.contains(avatar) && world.get(avatar, tickwire::test::get_test_schema().input_count) >= 60 && std::clock() != -1) {
+    }
+    TestGame::step(context);
   }
 };
 
@@ -90,6 +132,12 @@ int main(int argc, char** argv) {
   if (std::getenv("TEST_SERVER_STARTS_THREAD") != nullptr) {
     std::thread([] { std::this_thread::sleep_for(std::chrono::hours(1)); }).detach();
   }
+  game.load_shared_assets = []() -> tickwire::Status {
+    asset_loads += std::to_string(getpid()) + ";";
+    // NOLINTNEXTLINE(concurrency-mt-unsafe)
+    return std::getenv("TEST_SERVER_LACKS_ASSETS") == nullptr ? tickwire::Status()
+        : tickwire::Status(tickwire::StatusCode::kNotFound, "cannot open assets.pak");
+  };
   game.build = TEST_SERVER_BUILD;
   game.create_match =
       [create_setup = game.create_match](
@@ -105,6 +153,9 @@ int main(int argc, char** argv) {
     }
     if (info.match_id == "crashes-in-load") {
       std::abort();
+    }
+    if (info.match_id == "loops-in-step") {
+      return tickwire::MatchSetup{.game = std::make_unique<LoopingStepGame>(info)};
     }
     if (info.match_id == "slow-load") {
       std::this_thread::sleep_for(std::chrono::seconds(7));  // Longer than any request's timeout.

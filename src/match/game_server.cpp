@@ -1,0 +1,141 @@
+#include "match/game_server.h"
+
+#include "common/prefetch.h"
+#include "match/game_exception.h"
+#include "match/game_restore.h"
+#include "match/match_setup.h"
+#include "world/world_access.h"
+
+namespace tickwire {
+
+GameResponseParts GameServer::handle_request(const GameRequest& request) {
+  header_.log_messages.clear();
+  body_.clear();
+  appends_world_ = false;
+  header_.status = catch_game_exception(
+      [&] { return std::visit([this](const auto& content) { return serve(content); }, request); });
+  response_.clear();
+  ByteWriter writer(response_);
+  write_values(writer, header_);
+  if (header_.status.is_ok()) {
+    writer.write_bytes(body_);
+  }
+  GameResponseParts parts{response_};
+  if (appends_world_) {
+    std::ranges::copy(WorldAccess::get_arrays(state_->world), parts.begin() + 1);
+  }
+  return parts;
+}
+
+Status GameServer::require_status(GameStatus status) const {
+  if (!simulation_ || simulation_->get_game_status() != status) {
+    return {StatusCode::kFailedPrecondition, "the request does not fit the state of the game"};
+  }
+  return {};
+}
+
+Status GameServer::serve(const LoadGameRequest& request) {
+  if (simulation_) {
+    return {StatusCode::kFailedPrecondition, "the game is loaded already"};
+  }
+  Result<MatchSetup> setup = create_match_setup(game_, request.spec);
+  TICKWIRE_RETURN_IF_ERROR(setup);
+  const auto layout = create_match_layout(game_, request.spec, setup->capacities);
+  TICKWIRE_RETURN_IF_ERROR(layout);
+  const GameTraits traits = get_game_traits(*setup, *game_.schema);
+  if (traits.relevance == GameTraits::Relevance::kCustom) {
+    mask_.emplace(**layout);
+  }
+  simulation_.emplace(state_.emplace(request.spec, *layout), *std::move(setup));
+  simulation_->publish_executing_player(executing_player_);
+  simulation_->set_fault_hook(fault_hook_);
+  simulation_->set_log_handler(
+      [this](GameLogMessage message) { header_.log_messages.push_back(std::move(message)); });
+  body_ = serialize(traits);
+  return {};
+}
+
+Status GameServer::serve(const StartGameRequest& /*request*/) {
+  TICKWIRE_RETURN_IF_ERROR(require_status(GameStatus::kUnused));
+  TICKWIRE_RETURN_IF_ERROR(simulation_->start_game());
+  write_outputs(/*needs_saved_state=*/true, {});
+  return {};
+}
+
+Status GameServer::serve(const RestoreGameRequest& request) {
+  TICKWIRE_RETURN_IF_ERROR(require_status(GameStatus::kUnused));
+  TICKWIRE_RETURN_IF_ERROR(state_->load_section(request.state_section, request.tick));
+  Status status = simulation_->restore_game(request.requires_equal_bytes);
+  state_->private_state = {};
+  return status;
+}
+
+Status GameServer::serve(const RunTickRequest& request) {
+  TICKWIRE_RETURN_IF_ERROR(require_status(GameStatus::kCurrent));
+  // The other matches of the core have evicted these since the last tick, and the game accesses
+  // them in no order that the hardware could predict.
+  prefetch_elements(frame_.inputs);
+  prefetch_elements(state_->seats.get_seats());
+  prefetch_elements(state_->world.get_words());
+  TICKWIRE_RETURN_IF_ERROR(decode_frame(request.frame, frame_));
+  TICKWIRE_RETURN_IF_ERROR(simulation_->run_tick(frame_, request.is_primary));
+  ViewerMask viewers{};
+  if (mask_ && request.is_primary) {
+    viewers = state_->seats.select_occupied_seats(frame_.tick);
+  }
+  write_outputs(request.needs_saved_state, viewers);
+  simulation_->finish_tick();
+  return {};
+}
+
+Status GameServer::serve(const SaveGameRequest& /*request*/) {
+  TICKWIRE_RETURN_IF_ERROR(require_status(GameStatus::kCurrent));
+  body_ = simulation_->save_game();
+  return {};
+}
+
+Status GameServer::serve(const SelectObjectsRequest& request) {
+  if (!mask_) {
+    return {StatusCode::kFailedPrecondition, "the game has no custom relevance rule"};
+  }
+  World world(state_->world.share_layout());
+  ByteReader reader(request.world);
+  TICKWIRE_RETURN_IF_ERROR(WorldAccess::load(world, reader));
+  select_objects(world, request.viewers);
+  ByteWriter writer(body_);
+  write_values(writer, selection_);
+  return {};
+}
+
+void GameServer::write_outputs(bool needs_saved_state, const ViewerMask& viewers) {
+  select_objects(state_->world, viewers);
+  ByteWriter writer(body_);
+  write_tick_outputs(writer, simulation_->get_outputs(), simulation_->get_read_round_trips(),
+                     needs_saved_state ? simulation_->save_game() : ByteSpan(), selection_);
+  appends_world_ = true;
+}
+
+// An exception ends the match only if the worker encodes a snapshot for that viewer.
+void GameServer::select_objects(const World& world, const ViewerMask& viewers) {
+  selection_.viewers = {};
+  selection_.masks.clear();
+  selection_.error.clear();
+  for (PlayerIndex viewer = 0; mask_ && viewer < world.get_layout().viewer_capacity; ++viewer) {
+    if (!has_viewer(viewers, viewer)) {
+      continue;
+    }
+    std::ranges::fill(mask_->get_words(), 0);
+    const Status status = catch_game_exception([&] {
+      simulation_->get_setup().relevance->select_objects(world, viewer, *mask_);
+      return Status();
+    });
+    if (status.is_ok()) {
+      add_viewer(selection_.viewers, viewer);
+      ByteWriter(selection_.masks).write_bytes(std::as_bytes(mask_->get_words()));
+    } else if (selection_.error.empty()) {
+      selection_.error = status.get_message();
+    }
+  }
+}
+
+}  // namespace tickwire

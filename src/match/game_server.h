@@ -1,0 +1,53 @@
+// The game's side of the protocol of match/game_protocol.h.
+#pragma once
+
+#include "match/game_protocol.h"
+#include "match/simulation.h"
+
+namespace tickwire {
+
+// The bytes of a response are the concatenation of these.
+using GameResponseParts = std::array<ByteSpan, 5>;
+
+// Runs one instance of a game for a worker. Performs no I/O and reads no clock. Any thread may call
+// it, but only one at a time.
+class GameServer {
+ public:
+  // Both references must outlive the server. `executing_player` always holds the player whose join,
+  // input or command the game is handling, or kNoPlayer.
+  GameServer(const GameDefinition& game, std::atomic<PlayerIndex>& executing_player,
+             FaultHook fault_hook = {})
+      : game_(game), executing_player_(executing_player), fault_hook_(std::move(fault_hook)) {}
+
+  // Returns the response, which is valid until the next call. An exception of the game is the
+  // response's error.
+  GameResponseParts handle_request(const GameRequest& request);
+  [[nodiscard]] bool has_request_failed() const { return !header_.status.is_ok(); }
+
+ private:
+  Status serve(const LoadGameRequest& request);
+  Status serve(const StartGameRequest& request);
+  Status serve(const RestoreGameRequest& request);
+  Status serve(const RunTickRequest& request);
+  Status serve(const SaveGameRequest& request);
+  Status serve(const SelectObjectsRequest& request);
+
+  [[nodiscard]] Status require_status(GameStatus status) const;
+  void write_outputs(bool needs_saved_state, const ViewerMask& viewers);
+  void select_objects(const World& world, const ViewerMask& viewers);
+
+  const GameDefinition& game_;
+  std::atomic<PlayerIndex>& executing_player_;
+  FaultHook fault_hook_;
+  std::optional<MatchState> state_;  // Without events, commands and hashes.
+  std::optional<Simulation> simulation_;
+  std::optional<ObjectMask> mask_;  // Only with a custom relevance rule.
+  Frame frame_;
+  Selection selection_;
+  GameResponseHeader header_;
+  Bytes body_;
+  Bytes response_;
+  bool appends_world_ = false;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,160 @@
+#include "node/replica/game_instance.h"
+
+#include "match/game_exception.h"
+#include "node/services/control.h"
+
+namespace tickwire {
+namespace {
+
+// A tick's duration is counted in these steps, so a pause of the node counts as one at most.
+constexpr Duration kTickCheckInterval = 20ms;
+
+NodeEventKind to_event_kind(LogLevel level) {
+  return level == LogLevel::kInfo      ? NodeEventKind::kGameInfo
+         : level == LogLevel::kWarning ? NodeEventKind::kGameWarning
+                                       : NodeEventKind::kGameError;
+}
+
+}  // namespace
+
+GameInstance::GameInstance(WorkerContext& context, std::string match_id)
+    : context_(context),
+      match_id_(std::move(match_id)),
+      id_(++context.last_game_id),
+      process_(context.io.start_game_process(id_)) {
+  context_.game_handlers[id_] = [this] {
+    if (poll_process({})) {
+      notify_owner();
+    }
+  };
+}
+
+GameInstance::~GameInstance() { context_.game_handlers.erase(id_); }
+
+void GameInstance::send_request(const GameRequest& request) {
+  check(!pending_ && !response_, "the game has an unanswered request");
+  Bytes& bytes = context_.scratch.game_request;
+  bytes.clear();
+  ByteWriter writer(bytes);
+  write_values(writer, request);
+  process_->send_request(bytes);
+  is_awaiting_response_ = true;
+  concurrent_time_ = {};
+}
+
+void GameInstance::start_slow_request(const GameRequest& request) {
+  if (process_) {
+    send_request(request);
+    pending_ = std::make_shared<PendingRequest>(PendingRequest{context_.get_now()});
+    schedule_check(kMaxGameLoadTime, [this] { check_load_timeout(); });
+  }
+}
+
+void GameInstance::start_request(const GameRequest& request) {
+  if (!process_) {
+    return;
+  }
+  send_request(request);
+  if (!poll_process(context_.options.max_game_wait)) {
+    pending_ = std::make_shared<PendingRequest>(
+        PendingRequest{context_.get_now(), process_->read_cpu_time()});
+    schedule_check(kTickCheckInterval, [this] { check_tick_timeout(kTickCheckInterval); });
+  }
+}
+
+bool GameInstance::poll_process(Duration max_wait) {
+  const std::optional<Result<ByteSpan>> response =
+      process_ ? process_->poll_response(max_wait) : std::nullopt;
+  if (!response) {
+    return false;
+  }
+  if (!response->is_ok()) {
+    record_crash(response->get_status());
+  } else if (!std::exchange(is_awaiting_response_, false)) {
+    record_crash(make_invalid_response_error("response without a request"));
+  } else {
+    response_ = **response;
+    if (pending_ && pending_->start_cpu_time) {
+      concurrent_time_ = std::max(process_->read_cpu_time() - *pending_->start_cpu_time, {});
+    }
+    pending_.reset();
+  }
+  return true;
+}
+
+void GameInstance::record_crash(Status cause) {
+  crash_ = std::move(cause);
+  crash_player_ = process_->get_executing_player();
+  pending_.reset();
+  response_.reset();
+  process_.reset();
+}
+
+void GameInstance::schedule_check(Duration delay, std::function<void()> check) {
+  context_.scheduler.run_after(delay,
+                               [this, request = std::weak_ptr(pending_), check = std::move(check)] {
+                                 if (request.expired()) {
+                                   return;
+                                 }
+                                 if (!poll_process({})) {
+                                   check();
+                                 }
+                                 if (!pending_) {
+                                   notify_owner();
+                                 }
+                               });
+}
+
+// A load runs at the lowest priority, so the timeout excludes its wait for a core. Otherwise a
+// loaded machine would cancel and restart loads that are making progress.
+void GameInstance::check_load_timeout() {
+  const Duration elapsed = context_.get_now() - pending_->start_time - process_->read_cpu_wait();
+  if (elapsed < kMaxGameLoadTime) {
+    schedule_check(std::max<Duration>(kMaxGameLoadTime - elapsed, 1s),
+                   [this] { check_load_timeout(); });
+  } else {
+    record_crash(make_error(StatusCode::kInternal, "the game did not return within {} s",
+                            kMaxGameLoadTime / 1s));
+  }
+}
+
+void GameInstance::check_tick_timeout(Duration elapsed) {
+  const Duration timeout = context_.options.game_tick_timeout;
+  if (timeout > 0s && elapsed >= timeout) {
+    record_crash(
+        make_error(StatusCode::kInternal, "the game did not return within {} ms", timeout / 1ms));
+    return;
+  }
+  process_->lower_priority();
+  schedule_check(kTickCheckInterval,
+                 [this, elapsed] { check_tick_timeout(elapsed + kTickCheckInterval); });
+}
+
+// The handler may destroy this object, so a copy of it is called.
+void GameInstance::notify_owner() const {
+  if (const std::function<void()> handler = handler_) {
+    handler();
+  }
+}
+
+Result<ByteSpan> GameInstance::take_response(Term term) {
+  ByteReader reader(*std::exchange(response_, std::nullopt));
+  GameResponseHeader header;
+  read_values(reader, header.status);
+  read_bounded_vector(reader, header.log_messages, 2 * GameLog::kBurstMessageCount);
+  if (!reader.is_ok()) {
+    return make_invalid_response_error("response");
+  }
+  for (const GameLogMessage& message : header.log_messages) {
+    if (log_limiter_.try_acquire(context_.get_now())) {
+      context_.io.report_event({to_event_kind(message.level), context_.get_now(), match_id_, term,
+                                message.tick, message.text.substr(0, kMaxLogMessageBytes)});
+    }
+  }
+  if (!header.status.is_ok()) {
+    return truncate_game_error(header.status);
+  }
+  return reader.get_remaining();
+}
+
+}  // namespace tickwire

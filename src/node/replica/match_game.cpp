@@ -1,0 +1,161 @@
+#include "node/replica/match_game.h"
+
+#include "snapshot/history/tick_history.h"
+#include "world/world_access.h"
+
+namespace tickwire {
+namespace {
+
+// Each tick of this costs a new primary one evaluation of a custom rule for every viewer. A client
+// with an older baseline gets a snapshot without one.
+constexpr Duration kMaxInheritedBaselineAge = 500ms;
+
+}  // namespace
+
+MatchGame::MatchGame(WorkerContext& context, Match& match, MatchSessions& sessions,
+                     std::function<void()> handle_activity)
+    : context_(context),
+      match_(match),
+      sessions_(sessions),
+      handle_activity_(std::move(handle_activity)) {}
+
+void MatchGame::set_instance(std::unique_ptr<GameInstance> instance, bool is_started) {
+  instance_ = std::move(instance);
+  instance_->set_handler(handle_activity_);
+  is_unused_ = !is_started;
+  call_ = Call::kNone;
+  match_.set_game_traits(instance_->traits.to_setup(relevance_));
+}
+
+void MatchGame::discard_used_instance() {
+  if (!is_unused_) {
+    instance_.reset();
+    call_ = Call::kNone;
+  }
+}
+
+std::optional<GameCrashReport> MatchGame::poll() {
+  if (!instance_) {
+    return std::nullopt;
+  }
+  if (!instance_->get_crash().is_ok()) {
+    const GameCrashReport report{instance_->get_crash(),
+                                 is_tick_started() ? instance_->get_crash_player() : kNoPlayer};
+    instance_.reset();
+    call_ = Call::kNone;
+    return report;
+  }
+  if (!is_tick_started() && instance_->has_response()) {
+    const Call call = std::exchange(call_, Call::kNone);
+    const Result<ByteSpan> body = instance_->take_response(match_.get_term());
+    if (Status status = body.is_ok() ? handle_response(call, *body) : body.get_status();
+        !status.is_ok()) {
+      match_.set_error(std::move(status));
+    }
+  }
+  return std::nullopt;
+}
+
+Status MatchGame::handle_response(Call call, ByteSpan body) {
+  if (call == Call::kSave) {
+    needs_saved_state_ = false;
+    match_.set_saved_state(body);
+  } else if (call == Call::kSelect) {
+    Selection selection;
+    if (!deserialize(body, selection)) {
+      return make_invalid_response_error("relevance mask");
+    }
+    TICKWIRE_RETURN_IF_ERROR(validate_selection(selection, baseline_world_->get_layout()));
+    relevance_->add_baseline(baseline_world_->get_tick(), std::move(selection));
+    const TickHistory& history = sessions_.get_history();
+    if (const Tick tick = baseline_world_->get_tick();
+        tick > oldest_baseline_ && history.has_baseline(tick - 1)) {
+      history.rewind(*baseline_world_, tick - 1);
+    } else {
+      baseline_world_.reset();
+      sessions_.set_encoding_paused(false);
+    }
+  }
+  return {};
+}
+
+void MatchGame::start_restore(bool requires_equal_bytes) {
+  is_unused_ = false;
+  call_ = Call::kRestore;
+  const Bytes section = match_.save_state_section();
+  instance_->start_slow_request(
+      RestoreGameRequest{match_.get_tick(), section, requires_equal_bytes});
+}
+
+bool MatchGame::request_saved_state() {
+  needs_saved_state_ = !match_.has_saved_state();
+  return !needs_saved_state_;
+}
+
+void MatchGame::request_baseline_masks() {
+  if (has_custom_rule() && !match_.get_abort()) {
+    const Tick max_age = kMaxInheritedBaselineAge * match_.get_spec().tick_rate / 1s;
+    oldest_baseline_ = match_.get_tick() - std::min(match_.get_tick(), max_age);
+    baseline_world_ = match_.get_world();
+    sessions_.get_history().set_oldest_baseline(oldest_baseline_);
+    sessions_.set_encoding_paused(true);
+  }
+}
+
+void MatchGame::cancel_requests() {
+  baseline_world_.reset();
+  sessions_.set_encoding_paused(false);
+  if (is_tick_started()) {
+    discard_used_instance();
+  } else if (call_ == Call::kSelect) {
+    call_ = Call::kCancelled;
+  }
+}
+
+bool MatchGame::has_due_request() const {
+  return instance_ && !is_busy() && !match_.has_failed() &&
+         (baseline_world_ || (needs_saved_state_ && !is_unused_ && !match_.has_saved_state()));
+}
+
+void MatchGame::start_request() {
+  if (baseline_world_) {
+    call_ = Call::kSelect;
+    Bytes world;
+    ByteWriter writer(world);
+    WorldAccess::save(*baseline_world_, writer);
+    instance_->start_request(SelectObjectsRequest{
+        match_.get_seat_table().select_occupied_seats(baseline_world_->get_tick()), world});
+  } else {
+    call_ = Call::kSave;
+    instance_->start_request(SaveGameRequest{});
+  }
+}
+
+void MatchGame::start_tick(const RunTickRequest& request) {
+  call_ = Call::kTick;
+  instance_->start_request(request);
+}
+
+Status MatchGame::finish_tick(const std::function<Status(TickOutputs&)>& step) {
+  call_ = Call::kNone;
+  TickOutputs& outputs = context_.scratch.tick_outputs;
+  const auto run_step = [&]() -> Status {
+    const Result<ByteSpan> body = instance_->take_response(match_.get_term());
+    TICKWIRE_RETURN_IF_ERROR(body);
+    TICKWIRE_RETURN_IF_ERROR(read_tick_outputs(*body, outputs));
+    TICKWIRE_RETURN_IF_ERROR(
+        validate_selection(outputs.selection, match_.get_world().get_layout()));
+    return step(outputs);
+  };
+  Status status = run_step();
+  if (!status.is_ok()) {
+    match_.set_error(status);
+    discard_used_instance();
+  } else if (has_custom_rule()) {
+    relevance_->set_newest(match_.get_tick(), outputs.selection);
+  }
+  needs_saved_state_ &= !match_.has_saved_state();
+  return status;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,89 @@
+// The game instance of a seeded replica, and how its state relates to that of the match.
+#pragma once
+
+#include "match/match.h"
+#include "node/replica/game_instance.h"
+#include "node/replica/remote_relevance.h"
+#include "node/sessions/match_sessions.h"
+
+namespace tickwire {
+
+struct GameCrashReport {
+  Status cause;
+  PlayerIndex player = kNoPlayer;  // See GameInstance::get_crash_player.
+};
+
+// No function waits for the game longer than GameInstance::start_request does.
+class MatchGame {
+ public:
+  // The references must outlive this object. `handle_activity` must call `poll`.
+  MatchGame(WorkerContext& context, Match& match, MatchSessions& sessions,
+            std::function<void()> handle_activity);
+
+  // `is_started` is true for the instance that has produced tick 0. Any other must be unused.
+  void set_instance(std::unique_ptr<GameInstance> instance, bool is_started = false);
+  // Ends the instance unless it is unused. Call it when the match has advanced without the game.
+  void discard_used_instance();
+
+  // Takes any response except that of a tick. Returns a crash once, after which the game is
+  // outdated. An error of the game fails the match.
+  std::optional<GameCrashReport> poll();
+
+  // Requires an unused instance and Match::has_saved_state.
+  void start_restore(bool requires_equal_bytes);
+  // Returns Match::has_saved_state. If that is false, the game is asked before its next tick.
+  bool request_saved_state();
+  // Call when the replica begins to lead. A custom relevance rule is evaluated for the recent
+  // ticks, which clients hold as baselines, before the next tick.
+  void request_baseline_masks();
+  // Call when it no longer leads. An instance that has started a tick is ended.
+  void cancel_requests();
+  // True if the saved state or a mask waits for `start_request`.
+  [[nodiscard]] bool has_due_request() const;
+  void start_request();
+
+  // Requires `is_ready`.
+  void start_tick(const RunTickRequest& request);
+  [[nodiscard]] bool is_tick_started() const { return call_ == Call::kTick; }
+  [[nodiscard]] bool has_tick_outputs() const {
+    return is_tick_started() && instance_->has_response();
+  }
+  // Requires `has_tick_outputs`. Passes the outputs to `step`, which advances the match. An error
+  // fails the match.
+  Status finish_tick(const std::function<Status(TickOutputs&)>& step);
+  // See GameInstance::get_concurrent_time.
+  [[nodiscard]] Duration get_concurrent_time() const {
+    return instance_ ? instance_->get_concurrent_time() : 0s;
+  }
+
+  // True if no instance can continue from the match's tick, or one is still being restored.
+  [[nodiscard]] bool is_outdated() const { return !instance_ || is_restoring(); }
+  // True if only another replica, or a state frame, can give the match a game again.
+  [[nodiscard]] bool is_lost() const { return !instance_ && !match_.has_saved_state(); }
+  [[nodiscard]] bool is_unused() const { return instance_ && is_unused_; }
+  [[nodiscard]] bool is_current() const { return !is_outdated() && !is_unused_; }
+  [[nodiscard]] bool is_restoring() const { return call_ == Call::kRestore; }
+  [[nodiscard]] bool is_busy() const { return call_ != Call::kNone; }
+  [[nodiscard]] bool is_ready() const { return is_current() && !is_busy() && !has_due_request(); }
+
+ private:
+  enum class Call : std::uint8_t { kNone, kRestore, kSave, kSelect, kTick, kCancelled };
+
+  Status handle_response(Call call, ByteSpan body);
+  [[nodiscard]] bool has_custom_rule() const { return match_.get_relevance_rule() == relevance_; }
+
+  WorkerContext& context_;
+  Match& match_;
+  MatchSessions& sessions_;
+  std::function<void()> handle_activity_;
+  std::unique_ptr<GameInstance> instance_;
+  bool is_unused_ = false;
+  Call call_ = Call::kNone;
+  bool needs_saved_state_ = false;
+  std::shared_ptr<RemoteRelevance> relevance_ = std::make_shared<RemoteRelevance>();
+  // The next world whose masks are requested. It is rewound until `oldest_baseline_`.
+  std::optional<World> baseline_world_;
+  Tick oldest_baseline_ = 0;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,33 @@
+// The process of one game instance, as a worker sees it. The runtime starts a child process, and
+// the simulator runs the game in its own.
+#pragma once
+
+#include <optional>
+
+#include "tickwire/status.h"
+#include "tickwire/types.h"
+
+namespace tickwire {
+
+// Nothing that it returns is trusted. Destroying it ends the process.
+class GameProcess {
+ public:
+  virtual ~GameProcess() = default;
+
+  // Sends an encoded GameRequest. Requires that the previous one has been answered.
+  virtual void send_request(ByteSpan request) = 0;
+  // Returns a response once, valid until the next request; an error that says why the process has
+  // ended; or nullopt if there is neither after `max_wait`. Worker::handle_game_activity reports
+  // when there may be either.
+  virtual std::optional<Result<ByteSpan>> poll_response(Duration max_wait) = 0;
+  // The player whose join, input or command the game is handling, or was when its process ended.
+  [[nodiscard]] virtual PlayerIndex get_executing_player() const = 0;
+
+  // Lets any other thread preempt the game until it has answered.
+  virtual void lower_priority() {}
+  [[nodiscard]] virtual Duration read_cpu_time() const { return {}; }
+  // Returns the time for which the game has been runnable but not running.
+  [[nodiscard]] virtual Duration read_cpu_wait() const { return {}; }
+};
+
+}  // namespace tickwire

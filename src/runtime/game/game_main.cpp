@@ -1,0 +1,76 @@
+#include "runtime/game/game_main.h"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <future>
+#include <new>
+#include <thread>
+
+#include "runtime/system/background_threads.h"
+
+namespace tickwire {
+namespace {
+
+std::atomic<bool> has_allocation_failed = false;
+
+// An unprivileged thread cannot leave SCHED_IDLE, so a load has a thread of its own. It starts at
+// the normal priority, so that a short one completes promptly on a saturated machine.
+void run_at_low_priority(const std::function<void()>& function) {
+  std::packaged_task<void()> task(function);
+  const std::future<void> completion = task.get_future();
+  std::jthread thread;
+  try {
+    thread = std::jthread(std::ref(task));
+  } catch (const std::system_error&) {
+    task();
+  }
+  constexpr Duration kLimit = BackgroundThreads::kNormalPriorityCpuTime;
+  while (completion.wait_for(kLimit / 2) == std::future_status::timeout) {
+    clockid_t clock{};
+    timespec cpu_time{};
+    if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0 &&
+        clock_gettime(clock, &cpu_time) == 0 && from_timespec(cpu_time) > kLimit) {
+      const sched_param parameters{};
+      pthread_setschedparam(thread.native_handle(), SCHED_IDLE, &parameters);
+      break;
+    }
+  }
+}
+
+}  // namespace
+
+void serve_game(const GameDefinition& game, WorkerConnection& connection,
+                Duration extra_load_cost) {
+  if (std::get_new_handler() == nullptr) {
+    std::set_new_handler([] {
+      has_allocation_failed = true;
+      throw std::bad_alloc();
+    });
+  }
+  GameServer server(game, connection.get_memory().executing_player);
+  for (auto request = connection.wait_for_request(); request.is_ok();
+       request = connection.wait_for_request()) {
+    if (!*request) {
+      continue;
+    }
+    GameResponseParts response;
+    if (std::holds_alternative<LoadGameRequest>(**request) ||
+        std::holds_alternative<StartGameRequest>(**request)) {
+      run_at_low_priority([&] {
+        consume_cpu_time(std::exchange(extra_load_cost, {}));
+        response = server.handle_request(**request);
+      });
+    } else {
+      response = server.handle_request(**request);
+    }
+    // As a crash, it evicts the player that has caused it. Another exception aborts the match.
+    if (has_allocation_failed.exchange(false) && server.has_request_failed()) {
+      connection.get_memory().is_out_of_memory = 1;
+      _exit(EXIT_FAILURE);
+    }
+    connection.send_response(response);
+  }
+}
+
+}  // namespace tickwire

@@ -1,0 +1,207 @@
+#include "runtime/game/game_process_set.h"
+
+#include <sched.h>
+#include <sys/epoll.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <thread>
+
+#include "common/error.h"
+#include "runtime/game/game_channel.h"
+#include "runtime/system/process_usage.h"
+
+namespace tickwire {
+namespace {
+
+bool set_scheduler(pid_t thread_id, int policy) {
+  const sched_param parameters{};
+  return sched_setscheduler(thread_id, policy, &parameters) == 0;
+}
+
+// Leaving SCHED_IDLE needs CAP_SYS_NICE or a sufficient RLIMIT_NICE.
+bool probe_priority_change() {
+  bool is_reversible = false;
+  try {
+    std::thread([&] {
+      is_reversible = set_scheduler(0, SCHED_IDLE) && set_scheduler(0, SCHED_OTHER);
+    }).join();
+  } catch (const std::system_error&) {
+    return false;
+  }
+  return is_reversible;
+}
+
+std::string describe_end(const GameNotice& notice) {
+  using Kind = GameNotice::Kind;
+  if (notice.kind == Kind::kExited && WIFSIGNALED(notice.value)) {
+    const char* const name = sigabbrev_np(WTERMSIG(notice.value));
+    return name != nullptr ? fmt::format("was ended by SIG{}", name)
+                           : fmt::format("was ended by signal {}", WTERMSIG(notice.value));
+  }
+  if (notice.kind == Kind::kExited) {
+    return fmt::format("exited with status {}", WEXITSTATUS(notice.value));
+  }
+  return "has closed or misused its channel";
+}
+
+}  // namespace
+
+class GameProcessSet::Process final : public GameProcess {
+ public:
+  Process(GameProcessSet& set, std::uint64_t id, const GameProcessOptions& options)
+      : set_(set), id_(id), memory_limit_bytes_(options.memory_limit_bytes), end_(start(options)) {
+    if (!end_.is_ok()) {
+      set_.failed_ids_.insert(id_);
+    }
+  }
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+
+  // An idle game ends by itself when the socket closes, and so runs its destructor.
+  ~Process() override {
+    set_.failed_ids_.erase(id_);
+    if (is_unanswered_ && pid_ > 0) {
+      kill(pid_, SIGKILL);
+    }
+    set_unanswered(false);
+    epoll_ctl(set_.epoll_.get(), EPOLL_CTL_DEL, socket_.get(), nullptr);
+  }
+
+  void send_request(ByteSpan request) override {
+    set_unanswered(true);
+    if (end_.is_ok() && request.size() > kMaxGameMessageBytes) {
+      end_ = make_error(StatusCode::kInternal, "the match's state exceeds {} bytes",
+                        kMaxGameMessageBytes);
+      set_.failed_ids_.insert(id_);
+    } else if (end_.is_ok()) {
+      std::copy_n(request.data(), request.size(), memory_->message.data());
+      // If the process has ended, the socket holds the notice of that.
+      send_game_notice(socket_,
+                       {GameNotice::Kind::kMessage, static_cast<std::int32_t>(request.size())});
+    }
+  }
+
+  std::optional<Result<ByteSpan>> poll_response(Duration max_wait) override {
+    using Kind = GameNotice::Kind;
+    while (end_.is_ok()) {
+      const std::optional<GameNotice> notice = receive_game_notice(socket_, max_wait);
+      if (!notice) {
+        return std::nullopt;
+      }
+      const auto size = static_cast<std::size_t>(notice->value);
+      if (notice->kind == Kind::kMessage && size <= kMaxGameMessageBytes) {
+        set_unanswered(false);
+        if (std::exchange(has_low_priority_, false)) {
+          set_scheduler(pid_, SCHED_OTHER);
+        }
+        return ByteSpan(memory_->message).first(size);
+      }
+      if (notice->kind == Kind::kStarted && pid_ == 0 && notice->value > 0) {
+        pid_ = notice->value;  // It was sent before any code of the game has run.
+      } else {
+        record_end(*notice);
+      }
+    }
+    return end_;
+  }
+
+  [[nodiscard]] PlayerIndex get_executing_player() const override {
+    return memory_ ? memory_->executing_player.load() : kNoPlayer;
+  }
+
+  void lower_priority() override {
+    if (set_.can_raise_priority_ && pid_ > 0 && !has_low_priority_) {
+      has_low_priority_ = set_scheduler(pid_, SCHED_IDLE);
+    }
+  }
+
+  [[nodiscard]] Duration read_cpu_time() const override {
+    return pid_ > 0 ? read_process_cpu_time(pid_) : 0s;
+  }
+
+  // Of the thread that has waited longest. Reads files of /proc.
+  [[nodiscard]] Duration read_cpu_wait() const override {
+    std::int64_t max_wait_ns = 0;
+    for (const std::filesystem::path& thread : list_thread_directories(pid_)) {
+      std::int64_t run_ns = 0;
+      std::int64_t wait_ns = 0;
+      std::ifstream(thread / "schedstat") >> run_ns >> wait_ns;
+      max_wait_ns = std::max(max_wait_ns, wait_ns);
+    }
+    return std::chrono::nanoseconds(max_wait_ns);
+  }
+
+ private:
+  Status start(const GameProcessOptions& options) {
+    Result<std::array<FileDescriptor, 2>> sockets = create_socket_pair();
+    TICKWIRE_RETURN_IF_ERROR(sockets);
+    const Result<FileDescriptor> file = GameMemory::create_file();
+    TICKWIRE_RETURN_IF_ERROR(file);
+    Result<GameMemory::Mapping> memory = GameMemory::map_file(*file);
+    TICKWIRE_RETURN_IF_ERROR(memory);
+    memory_ = *std::move(memory);
+    memory_->protocol_version = kGameProtocolVersion;
+    memory_->executing_player = kNoPlayer;
+    socket_ = std::move((*sockets)[0]);
+    epoll_event event{.events = EPOLLIN, .data = {.u64 = id_}};
+    if (epoll_ctl(set_.epoll_.get(), EPOLL_CTL_ADD, socket_.get(), &event) != 0) {
+      return make_system_error("polling a game process");
+    }
+    return set_.fork_server_.request_process((*sockets)[1], *file, options);
+  }
+
+  void record_end(const GameNotice& notice) {
+    if (notice.kind == GameNotice::Kind::kForkFailed) {
+      end_ = make_error(StatusCode::kResourceExhausted,
+                        "cannot start a game process: the node is at its limit of tasks (TasksMax, "
+                        "pids.max or ulimit -u) or out of memory");
+    } else if (memory_->is_out_of_memory != 0) {
+      end_ = make_error(StatusCode::kInternal,
+                        "the game's process ran out of memory; game.memory_limit_mib is {}",
+                        memory_limit_bytes_ >> 20);
+    } else {
+      end_ = make_error(StatusCode::kInternal, "the game's process {}", describe_end(notice));
+    }
+    pid_ = 0;  // The id may be reused. The fork server kills a process that is still running.
+  }
+
+  void set_unanswered(bool is_unanswered) {
+    set_.unanswered_count_ += is_unanswered ? 1 : 0;
+    set_.unanswered_count_ -= std::exchange(is_unanswered_, is_unanswered) ? 1 : 0;
+  }
+
+  GameProcessSet& set_;
+  std::uint64_t id_;
+  std::uint64_t memory_limit_bytes_;
+  FileDescriptor socket_;
+  GameMemory::Mapping memory_;
+  pid_t pid_ = 0;
+  bool is_unanswered_ = false;
+  bool has_low_priority_ = false;
+  Status end_;  // Not OK once the process has ended. Last, because `start` sets the others.
+};
+
+GameProcessSet::GameProcessSet(const ForkServer& fork_server)
+    : fork_server_(fork_server),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      can_raise_priority_(probe_priority_change()) {}
+
+std::unique_ptr<GameProcess> GameProcessSet::start_process(std::uint64_t id,
+                                                           const GameProcessOptions& options) {
+  return std::make_unique<Process>(*this, id, options);
+}
+
+std::vector<std::uint64_t> GameProcessSet::list_active_ids() const {
+  std::vector<std::uint64_t> ids(failed_ids_.begin(), failed_ids_.end());
+  std::array<epoll_event, 16> events{};
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  for (int index = 0; index < count; ++index) {
+    ids.push_back(std::uint64_t{events[index].data.u64});
+  }
+  return ids;
+}
+
+}  // namespace tickwire

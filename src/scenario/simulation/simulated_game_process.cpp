@@ -1,0 +1,73 @@
+#include "scenario/simulation/simulated_game_process.h"
+
+#include "common/error.h"
+
+namespace tickwire {
+
+SimulatedGameProcess::SimulatedGameProcess(Host host)
+    : host_(std::move(host)), server_(host_.game, executing_player_, [this](GameFault fault) {
+        fault_ = fault;
+        fault_player_ = executing_player_;
+      }) {}
+
+Duration SimulatedGameProcess::get_delay(const GameRequest& request) const {
+  const CpuCosts& costs = host_.costs;
+  if (std::holds_alternative<LoadGameRequest>(request)) {
+    return costs.game_load + host_.conditions.extra_load_cost;
+  }
+  if (std::holds_alternative<RestoreGameRequest>(request)) {
+    return costs.background_task + costs.game_restore;
+  }
+  return costs.game_round_trip + host_.conditions.game_response_delay;
+}
+
+void SimulatedGameProcess::send_request(ByteSpan request) {
+  if (fault_) {
+    return;
+  }
+  GameRequest decoded;
+  check(deserialize(request, decoded), "the worker has sent a malformed game request");
+  const bool is_load = std::holds_alternative<LoadGameRequest>(decoded);
+  const bool is_restore = std::holds_alternative<RestoreGameRequest>(decoded);
+  response_.clear();
+  if ((is_load && host_.conditions.crashes_game_load) ||
+      (is_restore && host_.conditions.crashes_game_restore)) {
+    fault_ = GameFault::kCrash;
+  } else {
+    for (const ByteSpan part : server_.handle_request(decoded)) {
+      ByteWriter(response_).write_bytes(part);
+    }
+  }
+  due_time_ = fault_ == GameFault::kHang ? kNever : host_.worker_time + get_delay(decoded);
+  // A worker polls at once after any other request, which saves the event if the response is due.
+  is_activity_scheduled_ =
+      is_load || is_restore || std::holds_alternative<StartGameRequest>(decoded);
+  if (is_activity_scheduled_) {
+    host_.schedule_activity(due_time_);
+  }
+}
+
+std::optional<Result<ByteSpan>> SimulatedGameProcess::poll_response(Duration max_wait) {
+  TimePoint& time = host_.worker_time;
+  time = std::clamp(due_time_, time, time + max_wait);
+  if (time < due_time_) {
+    if (due_time_ != kNever && !std::exchange(is_activity_scheduled_, true)) {
+      host_.schedule_activity(due_time_);
+    }
+    return std::nullopt;
+  }
+  if (fault_) {
+    return make_error(StatusCode::kInternal, "the game's process was ended by {}",
+                      fault_ == GameFault::kCrash ? "SIGSEGV" : "SIGKILL");
+  }
+  due_time_ = kNever;
+  return ByteSpan(response_);
+}
+
+void SimulatedGameProcess::kill() {
+  fault_ = GameFault::kKill;
+  due_time_ = host_.worker_time;
+  host_.schedule_activity(due_time_);
+}
+
+}  // namespace tickwire

@@ -1,0 +1,101 @@
+// The worker's side of real game processes.
+#include "runtime/game/game_process_set.h"
+
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include "runtime/game/game_channel.h"
+#include "runtime/system/cpu_affinity.h"
+#include "runtime/system/process_usage.h"
+#include "support/runtime_fixture.h"
+#include "support/test_game.h"
+
+namespace tickwire::test {
+namespace {
+
+using testing::HasSubstr;
+
+class GameProcessSetTest : public testing::Test {
+ protected:
+  // `load` runs in each game's process, before its `create_match`.
+  void start_server(const std::function<void()>& load) {
+    game.create_match = [load, create_setup = game.create_match](const MatchInfo& info) {
+      load();
+      return create_setup(info);
+    };
+    server = *ForkServer::start(game);
+    ASSERT_TRUE(server->wait_until_ready().is_ok());
+    games.emplace(*server);
+  }
+
+  std::unique_ptr<GameProcess> start_load(const GameProcessOptions& options = {}) {
+    std::unique_ptr<GameProcess> process = games->start_process(1, options);
+    process->send_request(serialize(GameRequest(LoadGameRequest{make_test_spec()})));
+    return process;
+  }
+
+  static Status wait_for_response(GameProcess& process) {
+    return process.poll_response(kTestTimeout).value().get_status();
+  }
+
+  GameDefinition game = make_test_game();
+  std::unique_ptr<ForkServer> server;
+  std::optional<GameProcessSet> games;
+};
+
+TEST_F(GameProcessSetTest, ReportsTheWaitOfLoadsThatShareACore) {
+  start_server([core = sched_getcpu()] {
+    set_allowed_cores(std::vector{core});
+    consume_cpu_time(1h);
+  });
+  const auto first = start_load();
+  const auto second = start_load();
+  EXPECT_TRUE(wait_until([&] {
+    return !first->poll_response({}) && !second->poll_response({}) && first->read_cpu_wait() >= 20ms;
+  }));
+  EXPECT_GT(first->read_cpu_time(), 0s);
+}
+
+TEST_F(GameProcessSetTest, AllocationAboveTheMemoryLimitEndsTheProcess) {
+  start_server([] {
+    static Bytes memory;
+    memory.reserve(std::size_t{200} << 20);
+  });
+  EXPECT_TRUE(wait_for_response(*start_load({.memory_limit_bytes = 400 << 20})).is_ok());
+  // A sanitizer's allocator ends the process itself, so the message differs.
+  EXPECT_FALSE(wait_for_response(*start_load({.memory_limit_bytes = 100 << 20})).is_ok());
+}
+
+TEST_F(GameProcessSetTest, NoticeWithAnInvalidSizeEndsTheProcess) {
+  start_server([] {
+    const GameNotice notice{GameNotice::Kind::kMessage, -1};
+    for (int descriptor = 3; descriptor < 64; ++descriptor) {
+      int type = 0;
+      socklen_t size = sizeof type;
+      if (getsockopt(descriptor, SOL_SOCKET, SO_TYPE, &type, &size) == 0 && type == SOCK_SEQPACKET) {
+        send(descriptor, &notice, sizeof notice, MSG_NOSIGNAL);
+      }
+    }
+    pause();
+  });
+  EXPECT_THAT(wait_for_response(*start_load()).get_message(), HasSubstr("misused its channel"));
+  const pid_t server_pid = list_child_processes(getpid()).at(0);
+  EXPECT_TRUE(wait_until([&] { return list_child_processes(server_pid).empty(); }));
+}
+
+TEST_F(GameProcessSetTest, FailedForkIsTheErrorOfItsProcess) {
+  game.load_shared_assets = [] {
+    const rlimit limit{};
+    // The limit does not apply to root.
+    constexpr uid_t kNobody = 65534;
+    const bool is_limited = (getuid() != 0 || setuid(kNobody) == 0) && setrlimit(RLIMIT_NPROC, &limit) == 0;
+    return is_limited ? Status() : make_system_error("limiting the fork server");
+  };
+  start_server([] {});
+  EXPECT_THAT(wait_for_response(*start_load()), is_error(StatusCode::kResourceExhausted, "limit of tasks"));
+  EXPECT_TRUE(server->is_running());
+}
+
+}  // namespace
+}  // namespace tickwire::test
