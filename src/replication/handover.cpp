@@ -267,7 +267,7 @@ void Handover::propose_when_caught_up(TimePoint now) {
   }
   proposal.min_tick = last_tick;
   if (has_game_crashed()) {
-    proposal.game_crashes = crashes_;
+    write_game_crashes(crashes_, proposal);
   }
   state_.channel.propose(std::move(proposal), now);
 }

@@ -13,7 +13,7 @@ constexpr std::uint8_t kFormatVersion = 2;  // Version 1 was JSON, and only the 
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 53;  // Exact in every JSON reader.
 constexpr std::array<std::string_view, 4> kPhaseNames{"running", "ended", "aborted", "unresolved"};
 constexpr std::array<std::string_view, 11> kAbortCauseNames{
-    "none",       "unknown",       "requested",    "game_error",  "game_crash",
+    "none",       "unknown",       "requested",    "game_error",  "game_crash",  "load_crash",
     "divergence", "replicas_lost", "no_successor", "quorum_lost", "disk_failure"};
 
 const VoterEndpoint* find_endpoint(const std::vector<VoterEndpoint>& endpoints, VoterId id) {
@@ -55,6 +55,22 @@ std::vector<VoterEndpoint> ReplicaConfiguration::list_voters() const {
   return voters;
 }
 
+std::vector<GameCrash> read_game_crashes(const MatchConfig& config) {
+  ByteReader reader(config.extension);
+  std::vector<GameCrash> crashes;
+  read_bounded_vector(reader, crashes, kMaxGameCrashCount);
+  return reader.is_ok() ? crashes : std::vector<GameCrash>();
+}
+
+void write_game_crashes(const std::vector<GameCrash>& crashes, MatchConfig& config) {
+  ByteReader reader(config.extension);
+  std::vector<GameCrash> previous;
+  read_values(reader, previous);
+  Bytes extension = serialize(crashes);
+  ByteWriter(extension).write_bytes(reader.get_remaining());
+  config.extension = std::move(extension);
+}
+
 Status validate_match_config(const MatchConfig& config) {
   if (config.term == 0 || config.term > kMaxCounter || config.min_tick > kMaxCounter ||
       config.phase > MatchPhase::kAborted) {
@@ -70,10 +86,6 @@ Status validate_match_config(const MatchConfig& config) {
   if (config.count_voters() > kMaxVoterCount) {
     return make_error(StatusCode::kDataLoss, "the record has {} voters; the limit is {}",
                       config.count_voters(), kMaxVoterCount);
-  }
-  if (config.game_crashes.size() > kMaxGameCrashCount) {
-    return make_error(StatusCode::kDataLoss, "the record has {} game crashes; the limit is {}",
-                      config.game_crashes.size(), kMaxGameCrashCount);
   }
   std::set<VoterId> ids;
   for (const VoterEndpoint& voter : config.list_voters()) {

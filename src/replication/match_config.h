@@ -22,7 +22,7 @@ using VoterEndpoint = ReplicaEndpoint;
 
 inline constexpr int kMaxStandbyCount = 2;
 inline constexpr int kMaxVoterCount = 5;
-inline constexpr std::size_t kMaxGameCrashCount = 2;    // One more in a row aborts the match.
+inline constexpr std::size_t kMaxGameCrashCount = 2;  // One more in a row aborts the match.
 inline constexpr std::size_t kMaxEndReasonBytes = 512;  // A longer reason is truncated.
 
 // kUnresolved is never in a record. The API reports it for a running match without a quorum.
@@ -34,7 +34,8 @@ enum class AbortCause : std::uint8_t {
   kUnknown,       // The match was imported from a release without causes.
   kRequested,     // By the backend.
   kGameError,     // The game threw an exception or exceeded a limit.
-  kGameCrash,     // The game crashed or hung its primaries.
+  kGameCrash,     // The game crashed or hung three times in a row.
+  kLoadCrash,     // No longer used.
   kDivergence,    // No replica can reproduce the frames.
   kReplicasLost,  // The primary and a standby are gone.
   kNoSuccessor,   // The primary is gone, and no standby can continue.
@@ -57,15 +58,6 @@ struct RecordIdentity {
   bool operator==(const RecordIdentity&) const = default;
 };
 
-// A crash of a primary's game after `tick`, its last complete one.
-struct GameCrash {
-  Tick tick = 0;
-  PlayerIndex player = kNoPlayer;  // The frame after `tick` evicts this player.
-
-  TICKWIRE_FIELDS(tick, player)
-  bool operator==(const GameCrash&) const = default;
-};
-
 // Changed by the records of a running match. A final record keeps the voters.
 struct ReplicaConfiguration {
   Term term = 0;
@@ -77,7 +69,6 @@ struct ReplicaConfiguration {
   std::map<VoterId, Revision> first_revisions;  // The revision that first listed each voter.
   // Each earlier revision has a voter with a later record on disk.
   Revision linked_revision = 1;
-  std::vector<GameCrash> game_crashes;  // The latest in a row, as of the last handover for one.
 
   // Both return nullptr if `id` is not listed as such.
   [[nodiscard]] const ReplicaEndpoint* find_standby(ReplicaId id) const;
@@ -118,14 +109,27 @@ struct MatchOutcome {
 // The field list is frozen, because witnesses of any release store and forward it.
 struct MatchConfig : RecordIdentity, ReplicaConfiguration, MatchOutcome {
   std::uint64_t attempt_id = 0;  // Random. A proposer recognises its own proposal by it.
-  Bytes extension;               // For the fields of later releases. Voters preserve it.
+  Bytes extension;               // The game crashes, and the fields of later releases. Voters preserve it.
 
   TICKWIRE_FIELDS(incarnation, build, spec_hash, stated_defaults, standby_count, term, primary,
-                  standbys, witnesses, min_tick, first_revisions, linked_revision, game_crashes,
-                  phase, abort_cause, end_reason, end_time, complete_position, is_abandoned,
-                  attempt_id, extension)
+                  standbys, witnesses, min_tick, first_revisions, linked_revision, phase,
+                  abort_cause, end_reason, end_time, complete_position, is_abandoned, attempt_id,
+                  extension)
   bool operator==(const MatchConfig&) const = default;
 };
+
+// A crash of a primary's game after `tick`, its last complete one.
+struct GameCrash {
+  Tick tick = 0;
+  PlayerIndex player = kNoPlayer;  // The frame after `tick` evicts this player.
+
+  TICKWIRE_FIELDS(tick, player)
+  bool operator==(const GameCrash&) const = default;
+};
+
+// The latest crashes in a row, as of the last handover for one. They start `config.extension`.
+[[nodiscard]] std::vector<GameCrash> read_game_crashes(const MatchConfig& config);
+void write_game_crashes(const std::vector<GameCrash>& crashes, MatchConfig& config);
 
 // A decided record. Of two records of one incarnation, the higher revision is the newer.
 struct MatchRecord {

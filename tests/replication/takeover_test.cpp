@@ -174,11 +174,11 @@ TEST(TakeoverTest, CrashOfTheGameHandsOverWithoutATimeoutAndReachesEverySuccesso
   const std::vector<GameCrash> crashes{{primary.get_last_tick(), 7}};
   primary.request_crash_handover(crashes, match.now);
   ASSERT_TRUE(match.wait_for_event(kPrimaryChanged, 30ms));
-  EXPECT_EQ(match.get_primary().replica.get_config().game_crashes, crashes);
+  EXPECT_EQ(read_game_crashes(match.get_primary().replica.get_config()), crashes);
 
   match.kill_machine(match.get_primary_machine());
   ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
-  EXPECT_EQ(match.get_primary().replica.get_config().game_crashes, crashes);
+  EXPECT_EQ(read_game_crashes(match.get_primary().replica.get_config()), crashes);
 }
 
 TEST(TakeoverTest, PrimaryRunsNoTickWhileItsStandbysAreSealed) {

@@ -11,11 +11,11 @@ constexpr Duration kHandoverTimeout = 500ms;
 
 }  // namespace
 
-const std::vector<GameCrash>& CrashHandler::get_crashes() const {
+std::vector<GameCrash> CrashHandler::get_crashes() const {
   const auto get_order = [](const std::vector<GameCrash>& crashes) {
     return std::pair(crashes.empty() ? 0 : crashes.back().tick, crashes.size());
   };
-  const std::vector<GameCrash>& recorded = context_.replica.get_config().game_crashes;
+  const std::vector<GameCrash> recorded = read_game_crashes(context_.replica.get_config());
   return get_order(recorded) >= get_order(crashes_) ? recorded : crashes_;
 }
 

@@ -22,7 +22,7 @@ class CrashHandler {
   // False while a standby is about to take the match.
   [[nodiscard]] bool may_restore_game() const;
   // The latest crashes in a row, of this primary and of earlier ones.
-  [[nodiscard]] const std::vector<GameCrash>& get_crashes() const;
+  [[nodiscard]] std::vector<GameCrash> get_crashes() const;
 
  private:
   const ReplicaContext& context_;

@@ -100,7 +100,7 @@ void GameLoader::create_match(ByteSpan outputs, StartCallback callback) {
     return LoadedMatch{*std::move(match), *std::move(checkpoint)};
   };
   handle_ = context_.background.submit(
-      BackgroundWork::kCheckpoint, std::move(create),
+      BackgroundWork::kMatchStart, std::move(create),
       [this, callback = std::move(callback)](Result<LoadedMatch> loaded) {
         handle_.reset();
         if (!loaded.is_ok()) {

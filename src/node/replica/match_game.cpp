@@ -39,7 +39,7 @@ std::optional<GameCrashReport> MatchGame::poll() {
     return std::nullopt;
   }
   if (!instance_->get_crash().is_ok()) {
-    const GameCrashReport report{instance_->get_crash(),
+    GameCrashReport report{instance_->get_crash(),
                                  is_tick_started() ? instance_->get_crash_player() : kNoPlayer};
     instance_.reset();
     call_ = Call::kNone;

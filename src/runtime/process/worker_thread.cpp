@@ -39,7 +39,7 @@ void WorkerThread::submit_background_task(std::uint64_t task_id, BackgroundWork 
                                           std::function<void()> task) {
   // The match's players may be waiting for the checkpoint of its only standby.
   background_.start_task(task_id, std::move(task),
-                         /*keeps_priority=*/kind == BackgroundWork::kCheckpoint);
+                         /*keeps_priority=*/kind != BackgroundWork::kDestruction);
 }
 
 std::unique_ptr<GameProcess> WorkerThread::start_game_process(std::uint64_t id) {

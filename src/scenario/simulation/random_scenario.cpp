@@ -580,6 +580,10 @@ class ScenarioGenerator {
       fault.count = random_.draw_int(1, 150);
     } else if (fault.action == kBlackout) {
       fault.duration_s = draw_number(0.05, 1);
+    } else if (fault.action == kGameCrash) {
+      // A further draw would change the rest of each seed's scenario.
+      constexpr std::array kGameFaults{kGameCrash, kGameKill, kGameHang};
+      fault.action = kGameFaults.at(scenario_.seed % kGameFaults.size());
     }
     scenario_.faults.push_back(fault);
   }

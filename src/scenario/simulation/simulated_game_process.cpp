@@ -13,7 +13,7 @@ SimulatedGameProcess::SimulatedGameProcess(Host host)
 Duration SimulatedGameProcess::get_delay(const GameRequest& request) const {
   const CpuCosts& costs = host_.costs;
   if (std::holds_alternative<LoadGameRequest>(request)) {
-    return costs.game_load + host_.conditions.extra_load_cost;
+    return costs.background_task + costs.game_load + host_.conditions.extra_load_cost;
   }
   if (std::holds_alternative<RestoreGameRequest>(request)) {
     return costs.background_task + costs.game_restore;

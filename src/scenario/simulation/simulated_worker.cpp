@@ -102,7 +102,9 @@ void SimulatedWorker::submit_background_task(std::uint64_t task_id, BackgroundWo
   if (kind == BackgroundWork::kDestruction) {
     return;
   }
-  post_own_callback(cpu_time_ + environment_.options.costs.background_task, [this, task_id] {
+  // The cost of a load includes the start of its match.
+  const Duration cost = kind == BackgroundWork::kMatchStart ? 0s : environment_.options.costs.background_task;
+  post_own_callback(cpu_time_ + cost, [this, task_id] {
     post_message([task_id](Worker& worker, TimePoint now) {
       worker.handle_background_completion(task_id, now);
     });
