@@ -34,8 +34,9 @@ Model-written. A crash now ends a game's process and no node, so each count of s
 | `OperationsTest.TickThatLoopsForeverAbortsOnlyItsMatch` | Split | Its backend command is not repeated, so the match survives: `BackendCommandThatLoopsForeverAbortsNoMatch`. The test of that name now loops in `step`. |
 | `OperationsTest.InputThatBlocksForeverEvictsItsPlayerAndStallsOneWorker` | Renamed | No worker stalls. |
 | `RestoreTest.CrashAbortsOnlyItsMatchAndTakesOneNode`, `SeedingTest.CrashInALevelLoadEndsOneNodeAndReachesTheBackend` | Ported | No node ends. |
+| `slow_machines/two_machines.toml`, `two_machines_large_frames.toml`, `open-faults/sweep_9056059.toml` | Ported | Their `game_crash` served to end the primary's node and leave two machines. It is now a `kill` of the primary at the same time. |
+| `SweepTest.*` | Unchanged | A drawn `game_crash` becomes a crash, kill or hang by the seed's remainder, so no other draw changes. |
 
-In the simulator a creation takes as long as before. A spare's load is 1 ms shorter, because it no longer is a background
-task. With a creation that was 1 ms longer, `LossyPrimaryTest.PrimaryThatCannotSendTheMinimumRateIsReplaced` failed in one of
-its 27 phases, and `EventPageTest.PageIsShortAndNotTheLastIfItsPartsTakeTooLong` got a full page. Both depend on the phase
-of the ticks.
+In the simulator a load and a creation cost what they did before. With a creation that was 1 ms longer,
+`LossyPrimaryTest.PrimaryThatCannotSendTheMinimumRateIsReplaced` failed in one of its 27 phases, and
+`EventPageTest.PageIsShortAndNotTheLastIfItsPartsTakeTooLong` got a full page. Both depend on the phase of the ticks.
