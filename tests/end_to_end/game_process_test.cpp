@@ -49,7 +49,8 @@ struct FatalCommand {
 
 void PrintTo(const FatalCommand& fault, std::ostream* stream) { *stream << fault.command; }
 
-class FatalCommandTest : public GameProcessTest, public testing::WithParamInterface<FatalCommand> {};
+class FatalCommandTest : public GameProcessTest,
+                         public testing::WithParamInterface<FatalCommand> {};
 
 TEST_P(FatalCommandTest, EvictsOnlyItsPlayerAndEndsNoNode) {
   start_cluster({.node_count = 3, .node_arguments = {"--game-memory-limit-mib=256"}});
@@ -73,14 +74,14 @@ TEST_P(FatalCommandTest, EvictsOnlyItsPlayerAndEndsNoNode) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Faults, FatalCommandTest,
-    testing::Values(FatalCommand{"kill", "ended by SIGKILL"}, FatalCommand{"abort", "ended by SIGABRT"},
-                    FatalCommand{"exit", "exited with status 7"},
-                    FatalCommand{"loop", "did not return within 1000 ms"},
-                    FatalCommand{"block", "did not return within 1000 ms"},
-                    FatalCommand{"allocate", "game.memory_limit_mib is 256"}),
-    testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Faults, FatalCommandTest,
+                         testing::Values(FatalCommand{"kill", "ended by SIGKILL"},
+                                         FatalCommand{"abort", "ended by SIGABRT"},
+                                         FatalCommand{"exit", "exited with status 7"},
+                                         FatalCommand{"loop", "did not return within 1000 ms"},
+                                         FatalCommand{"block", "did not return within 1000 ms"},
+                                         FatalCommand{"allocate", "game.memory_limit_mib is 256"}),
+                         testing::PrintToStringParamName());
 
 TEST_F(GameProcessTest, FaultThatTheGameRecoversFromIsHarmless) {
   start_cluster({.node_count = 3});
@@ -165,8 +166,8 @@ TEST_F(GameProcessTest, SharedAssetsAreLoadedOncePerNode) {
 }
 
 TEST_F(GameProcessTest, NodeDoesNotStartWithoutItsSharedAssets) {
-  EXPECT_THAT(run_command({"/usr/bin/env", "TEST_SERVER_LACKS_ASSETS=1", kTestServer, "node", "--standalone",
-                           "--data-directory", get_path("data")}),
+  EXPECT_THAT(run_command({"/usr/bin/env", "TEST_SERVER_LACKS_ASSETS=1", kTestServer, "node",
+                           "--standalone", "--data-directory", get_path("data")}),
               exits_with(1, "load_shared_assets failed: cannot open assets.pak"));
 }
 

@@ -92,7 +92,8 @@ TEST_F(OperationsTest, BackendCommandThatLoopsForeverAbortsNoMatch) {
   const TestPlayer other_player(issue_token(0, "other", "bystander"));
   ASSERT_TRUE(player.wait_for_progress());
 
-  EXPECT_FALSE(api->call(get_url((primary + 1) % 3), SendCommandRequest{"looping", "loop"}).status.is_ok());
+  EXPECT_FALSE(
+      api->call(get_url((primary + 1) % 3), SendCommandRequest{"looping", "loop"}).status.is_ok());
   EXPECT_TRUE(wait_for_log_text(primary, "did not return within 1000 ms"));
   EXPECT_TRUE(player.wait_for_progress());
   EXPECT_TRUE(other_player.wait_for_progress());

@@ -67,8 +67,9 @@ class GameProtocolTest : public testing::TestWithParam<FrameKind> {
   std::optional<ScriptedMatch> reference;
   std::atomic<PlayerIndex> executing_player = kNoPlayer;
   PlayerIndex fault_player = kNoPlayer;
-  std::optional<GameServer> server{std::in_place, game, executing_player,
-                                   [this](GameFault /*fault*/) { fault_player = executing_player; }};
+  std::optional<GameServer> server{
+      std::in_place, game, executing_player,
+      [this](GameFault /*fault*/) { fault_player = executing_player; }};
   GameTraits traits;
   TickOutputs outputs;
   std::unique_ptr<Match> match;
@@ -103,8 +104,9 @@ TEST_P(GameProtocolTest, ExecutingPlayerIsPublishedDuringItsCommand) {
 }
 
 TEST_P(GameProtocolTest, RequestThatDoesNotFitTheGameIsRefused) {
-  for (const GameRequest& request : std::vector<GameRequest>{
-           LoadGameRequest{spec}, StartGameRequest{}, RestoreGameRequest{}, SelectObjectsRequest{}}) {
+  for (const GameRequest& request :
+       std::vector<GameRequest>{LoadGameRequest{spec}, StartGameRequest{}, RestoreGameRequest{},
+                                SelectObjectsRequest{}}) {
     EXPECT_EQ(call_game(request).get_status().get_code(), StatusCode::kFailedPrecondition);
   }
 }
@@ -125,7 +127,8 @@ TEST_P(GameProtocolTest, CorruptResponseIsRefusedOrGivesAValidFrame) {
     Bytes corrupt = body;
     // The outputs and the alive mask are at the start.
     const int end = round % 4 == 0 ? static_cast<int>(body.size()) : 200;
-    corrupt[random.draw_int(0, end - 1)] = static_cast<std::byte>(random.draw_int(0, round % 2 == 0 ? 255 : 4));
+    corrupt[random.draw_int(0, end - 1)] =
+        static_cast<std::byte>(random.draw_int(0, round % 2 == 0 ? 255 : 4));
     corrupt.resize(corrupt.size() - (round % 100 == 0 ? 1 : 0));
     const auto primary = *Match::load(game, checkpoint, traits.to_setup(nullptr));
     Frame frame = request;

@@ -16,7 +16,9 @@ class MediumSaveGame : public TestGame {
     TestGame::save(output);
     output.resize(output.size() + kPaddingBytes);
   }
-  Status load(ByteSpan saved) override { return TestGame::load(saved.first(saved.size() - kPaddingBytes)); }
+  Status load(ByteSpan saved) override {
+    return TestGame::load(saved.first(saved.size() - kPaddingBytes));
+  }
 
  private:
   static constexpr std::size_t kPaddingBytes = 300'000;
@@ -25,7 +27,8 @@ class MediumSaveGame : public TestGame {
 // Shows each viewer another third of the objects in each tick.
 class RotatingRule final : public RelevanceRule {
   void select_objects(const World& world, PlayerIndex viewer, ObjectMask& mask) const override {
-    for (std::size_t index = (world.get_tick() + viewer % 2) % 3; index < world.get_layout().index_count; index += 3) {
+    for (std::size_t index = (world.get_tick() + viewer % 2) % 3;
+         index < world.get_layout().index_count; index += 3) {
       mask.set(index);
     }
   }
@@ -60,7 +63,9 @@ class GameProcessTest : public ClusterTest, public testing::WithParamInterface<G
 
   Client& get_client(int index) { return std::next(players.begin(), index)->get_client(); }
   MatchConfig get_config() { return cluster->get_record("m").config; }
-  SimulatedNode& get_node(const ReplicaEndpoint& replica) { return cluster->find_node(replica.worker.node); }
+  SimulatedNode& get_node(const ReplicaEndpoint& replica) {
+    return cluster->find_node(replica.worker.node);
+  }
 
   void set_all_conditions(const NodeConditions& conditions) {
     for (int index = 0; index < cluster->get_node_count(); ++index) {
@@ -69,7 +74,8 @@ class GameProcessTest : public ClusterTest, public testing::WithParamInterface<G
   }
 
   void send_command(int player, std::string_view command) {
-    ASSERT_TRUE(get_client(player).submit_command(to_byte_span(command), cluster->get_time()).is_ok());
+    ASSERT_TRUE(
+        get_client(player).submit_command(to_byte_span(command), cluster->get_time()).is_ok());
   }
 
   // Returns the longest time without a new view, and checks the objects of each view. Player 2
@@ -236,7 +242,8 @@ TEST_P(GameProcessTest, BackendAbortsAMatchWhoseGameHangs) {
 }
 
 INSTANTIATE_TEST_SUITE_P(GameKinds, GameProcessTest,
-                         testing::Values(GameKind::kStateFrames, GameKind::kInputFrames, GameKind::kLargeSave));
+                         testing::Values(GameKind::kStateFrames, GameKind::kInputFrames,
+                                         GameKind::kLargeSave));
 
 }  // namespace
 }  // namespace tickwire::test

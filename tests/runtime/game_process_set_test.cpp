@@ -52,7 +52,8 @@ TEST_F(GameProcessSetTest, ReportsTheWaitOfLoadsThatShareACore) {
   const auto first = start_load();
   const auto second = start_load();
   EXPECT_TRUE(wait_until([&] {
-    return !first->poll_response({}) && !second->poll_response({}) && first->read_cpu_wait() >= 20ms;
+    return !first->poll_response({}) && !second->poll_response({}) &&
+           first->read_cpu_wait() >= 20ms;
   }));
   EXPECT_GT(first->read_cpu_time(), 0s);
 }
@@ -73,7 +74,8 @@ TEST_F(GameProcessSetTest, NoticeWithAnInvalidSizeEndsTheProcess) {
     for (int descriptor = 3; descriptor < 64; ++descriptor) {
       int type = 0;
       socklen_t size = sizeof type;
-      if (getsockopt(descriptor, SOL_SOCKET, SO_TYPE, &type, &size) == 0 && type == SOCK_SEQPACKET) {
+      if (getsockopt(descriptor, SOL_SOCKET, SO_TYPE, &type, &size) == 0 &&
+          type == SOCK_SEQPACKET) {
         send(descriptor, &notice, sizeof notice, MSG_NOSIGNAL);
       }
     }
@@ -89,11 +91,13 @@ TEST_F(GameProcessSetTest, FailedForkIsTheErrorOfItsProcess) {
     const rlimit limit{};
     // The limit does not apply to root.
     constexpr uid_t kNobody = 65534;
-    const bool is_limited = (getuid() != 0 || setuid(kNobody) == 0) && setrlimit(RLIMIT_NPROC, &limit) == 0;
+    const bool is_limited =
+        (getuid() != 0 || setuid(kNobody) == 0) && setrlimit(RLIMIT_NPROC, &limit) == 0;
     return is_limited ? Status() : make_system_error("limiting the fork server");
   };
   start_server([] {});
-  EXPECT_THAT(wait_for_response(*start_load()), is_error(StatusCode::kResourceExhausted, "limit of tasks"));
+  EXPECT_THAT(wait_for_response(*start_load()),
+              is_error(StatusCode::kResourceExhausted, "limit of tasks"));
   EXPECT_TRUE(server->is_running());
 }
 

@@ -75,7 +75,8 @@ bool FrameFollower::needs_unused_game() const {
     return false;
   }
   if (game_.is_outdated()) {
-    return role == ReplicaRole::kStandby || role == ReplicaRole::kPrimary || (role == ReplicaRole::kFinished && is_input_frame_next());
+    return role == ReplicaRole::kStandby || role == ReplicaRole::kPrimary ||
+           (role == ReplicaRole::kFinished && is_input_frame_next());
   }
   return role == ReplicaRole::kStandby && match.can_replace_game() && !is_input_frame_next();
 }

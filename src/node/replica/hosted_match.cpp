@@ -171,7 +171,8 @@ void HostedMatch::poll_replica() {
   const bool is_catching_up =
       replica_.get_role() == ReplicaRole::kFinished && active != nullptr &&
       (active->has_unsimulated_frame() || active->is_simulating_frame() ||
-       ((loader_.is_loading() || runner_->get_game().is_busy()) && runner_->get_tick() < replica_.get_last_tick() &&
+       ((loader_.is_loading() || runner_->get_game().is_busy()) &&
+        runner_->get_tick() < replica_.get_last_tick() &&
         replica_.get_config().phase == MatchPhase::kEnded && count_replicated_sessions() > 0));
   if (!is_closed() && !is_active() && !is_catching_up) {
     close();

@@ -40,7 +40,7 @@ std::optional<GameCrashReport> MatchGame::poll() {
   }
   if (!instance_->get_crash().is_ok()) {
     GameCrashReport report{instance_->get_crash(),
-                                 is_tick_started() ? instance_->get_crash_player() : kNoPlayer};
+                           is_tick_started() ? instance_->get_crash_player() : kNoPlayer};
     instance_.reset();
     call_ = Call::kNone;
     return report;

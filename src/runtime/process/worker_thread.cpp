@@ -98,9 +98,13 @@ void WorkerThread::run_loop() {
       journal_.start_commit();
     }
     readiness = {.has_peer_input = false, .has_client_input = false};
-    if (const TimePoint deadline = worker_->get_next_deadline(); deadline > now && !games_.has_failed_process()) {
-      const TimePoint wakeup_time = is_client_socket_flooded_ ? now : std::min(deadline, report_.time + kWorkerReportInterval);
-      readiness = network_.wait_for_input(now, wakeup_time, wakeup_, worker_->can_defer_client_input(), games_.get_descriptor());
+    if (const TimePoint deadline = worker_->get_next_deadline();
+        deadline > now && !games_.has_failed_process()) {
+      const TimePoint wakeup_time = is_client_socket_flooded_
+                                        ? now
+                                        : std::min(deadline, report_.time + kWorkerReportInterval);
+      readiness = network_.wait_for_input(
+          now, wakeup_time, wakeup_, worker_->can_defer_client_input(), games_.get_descriptor());
       readiness.has_client_input |= is_client_socket_flooded_;
       ++report_.wakeup_count;
       start_time = read_monotonic_clock();

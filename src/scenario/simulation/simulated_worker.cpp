@@ -103,7 +103,8 @@ void SimulatedWorker::submit_background_task(std::uint64_t task_id, BackgroundWo
     return;
   }
   // The cost of a load includes the start of its match.
-  const Duration cost = kind == BackgroundWork::kMatchStart ? 0s : environment_.options.costs.background_task;
+  const Duration cost =
+      kind == BackgroundWork::kMatchStart ? 0s : environment_.options.costs.background_task;
   post_own_callback(cpu_time_ + cost, [this, task_id] {
     post_message([task_id](Worker& worker, TimePoint now) {
       worker.handle_background_completion(task_id, now);

@@ -37,14 +37,17 @@ std::string asset_loads;  // The id of each process that has loaded the shared a
 // Writes to a protected page, as a managed runtime does for a null reference.
 void recover_from_fault() {
   constexpr std::size_t kPageBytes = 4096;
-  static void* const page = mmap(nullptr, kPageBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  std::signal(SIGSEGV, [](int /*signal_number*/) { mprotect(page, kPageBytes, PROT_READ | PROT_WRITE); });
+  static void* const page =
+      mmap(nullptr, kPageBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  std::signal(SIGSEGV,
+              [](int /*signal_number*/) { mprotect(page, kPageBytes, PROT_READ | PROT_WRITE); });
   *static_cast<volatile char*>(page) = 1;
 }
 
 // A sanitizer's allocator would end the process with a report instead of calling the handler.
 [[noreturn]] void exhaust_memory() {
-  while (mmap(nullptr, 16 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED) {
+  while (mmap(nullptr, 16 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) !=
+         MAP_FAILED) {
   }
   std::get_new_handler()();
   std::abort();
@@ -102,7 +105,9 @@ class LoopingStepGame : public tickwire::test::TestGame {
   void step(tickwire::TickContext& context) override {
     const tickwire::World& world = context.get_world();
     const tickwire::ObjectId avatar = world.get_viewer(0).avatar;
-    while (world.contains(avatar) && world.get(avatar, tickwire::test::get_test_schema().input_count) >= 60 && std::clock() != -1) {
+    while (world.contains(avatar) &&
+           world.get(avatar, tickwire::test::get_test_schema().input_count) >= 60 &&
+           std::clock() != -1) {
     }
     TestGame::step(context);
   }
@@ -135,8 +140,9 @@ int main(int argc, char** argv) {
   game.load_shared_assets = []() -> tickwire::Status {
     asset_loads += std::to_string(getpid()) + ";";
     // NOLINTNEXTLINE(concurrency-mt-unsafe)
-    return std::getenv("TEST_SERVER_LACKS_ASSETS") == nullptr ? tickwire::Status()
-        : tickwire::Status(tickwire::StatusCode::kNotFound, "cannot open assets.pak");
+    return std::getenv("TEST_SERVER_LACKS_ASSETS") == nullptr
+               ? tickwire::Status()
+               : tickwire::Status(tickwire::StatusCode::kNotFound, "cannot open assets.pak");
   };
   game.build = TEST_SERVER_BUILD;
   game.create_match =
