@@ -61,7 +61,7 @@ TEST_P(UpgradeTest, NodesServeTheResultsAndEventsThatTheReleaseStored) {
   const std::string dump = fixture / "etcd.json";
   ASSERT_THAT(run_store_command({"migrate", "--etcd-dump", dump, "--ids-only"}), exits_with(0));
   EXPECT_THAT(run_api_command(1, {"match", "create", answers.begin().key()}),
-              exits_with(1, "does not have its record yet"));
+              exits_with(1, "has only reserved its id"));
   EXPECT_THAT(run_store_command({"migrate", fixture}), exits_with(2, "--etcd-dump"));
   EXPECT_THAT(run_store_command({"migrate", "--etcd-dump", dump, fixture / "node-0"}),
               exits_with(1, "lacks the data of node-"));
