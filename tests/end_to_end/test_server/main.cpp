@@ -45,12 +45,12 @@ void recover_from_fault() {
 }
 
 // A sanitizer's allocator would end the process with a report instead of calling the handler.
-[[noreturn]] void exhaust_memory() {
-  while (mmap(nullptr, 16 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) !=
-         MAP_FAILED) {
+void exhaust_memory() {
+  constexpr std::size_t kBlockBytes = std::size_t{1} << 30;
+  if (mmap(nullptr, kBlockBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) ==
+      MAP_FAILED) {
+    std::get_new_handler()();
   }
-  std::get_new_handler()();
-  std::abort();
 }
 
 // Never returns from the commands "loop" and "block", of a player or of the backend. After the
