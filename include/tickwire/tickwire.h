@@ -179,8 +179,7 @@ TW_API tw_status tw_client_connect(const tw_schema* schema, const tw_client_opti
                                    const char* token, tw_client** out_client, tw_error* out_error);
 // Gives up the seat. Send the remaining datagrams afterwards.
 TW_API tw_status tw_client_disconnect(tw_client* client);
-// Calls no callback. With the library's socket, it disconnects first, which can take 80 ms.
-// Does nothing for NULL.
+// Calls no callback. With the library's socket, it disconnects first. Does nothing for NULL.
 TW_API tw_status tw_client_destroy(tw_client* client);
 // Returns the message of the client's last failed call, valid until its next call, or "".
 TW_API const char* tw_client_get_error_message(const tw_client* client);

@@ -24,9 +24,7 @@ class UdpClient {
   static Result<UdpClient> connect(ClientOptions options, std::string_view token,
                                    const std::optional<LinkOptions>& added_link = std::nullopt);
 
-  // Disconnects, so that the seat is free at once. Blocks for 80 ms to repeat that message, unless
-  // the server has ended the session, or `send` was called for 200 ms after Client::disconnect.
-  // Also waits for a DNS lookup that is running.
+  // Disconnects, so that the seat is free at once. Waits for a DNS lookup that is running.
   ~UdpClient();
   UdpClient(UdpClient&&) noexcept;
   UdpClient& operator=(UdpClient&&) noexcept;

@@ -86,8 +86,7 @@ class JournalScan::Scanner {
 
   // A running node fills a preallocated segment while it is read, so one read can see a record
   // and miss the one before it. Only damage that a second read confirms is corruption.
-  Result<SegmentContent> read_segment(const SegmentFile& segment,
-                                      const Result<SegmentHeader>& header,
+  Result<SegmentContent> read_segment(const SegmentFile& segment, Result<SegmentHeader> header,
                                       std::uint64_t synced_size) {
     std::vector<std::uint64_t> suspected_offsets;
     for (int read_count = 1;; ++read_count) {
@@ -96,7 +95,12 @@ class JournalScan::Scanner {
         // No record is written before the header is synced.
         const bool has_records =
             std::max<std::uint64_t>(find_written_size(bytes_), synced_size) > kSegmentHeaderBytes;
-        return has_records ? Result<SegmentContent>(header.get_status()) : SegmentContent();
+        if (!has_records) {
+          return SegmentContent();
+        }
+        // A running node may have written the header since the start of the scan.
+        header = read_segment_header(files_, segment.index);
+        TICKWIRE_RETURN_IF_ERROR(header.get_status());
       }
       SegmentContent content = parse_segment(bytes_, header->salt, synced_size);
       if (content.corrupt_offsets.empty() || content.corrupt_offsets == suspected_offsets ||

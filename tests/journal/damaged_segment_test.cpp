@@ -1,5 +1,6 @@
 #include "journal/archive_store.h"
 #include "journal/journal_fixture.h"
+#include "journal/journal_scan.h"
 #include "support/known_failure.h"
 
 namespace tickwire::test {
@@ -40,6 +41,23 @@ class DamagedSegmentTest : public JournalTest {
 
   std::string segment_name = make_segment_name(1);
 };
+
+TEST_F(DamagedSegmentTest, HeaderThatIsWrittenDuringAScanIsNotCorrupt) {
+  commit_ticks(10);
+  Bytes bytes;
+  ASSERT_TRUE(node.get_disk().read_file(segment_name, 0, 1 << 20, bytes).is_ok());
+  MemoryFileSystem disk("disk");
+  const std::unique_ptr<WritableFile> file = *disk.create_file(segment_name);
+
+  JournalScan scan(disk, {});
+  ASSERT_TRUE(file->append(bytes).is_ok());
+  Bytes buffer;
+  ASSERT_TRUE(scan.scan_next_segment(buffer));
+
+  const JournalIndex index = scan.take_index();
+  EXPECT_THAT(index.corruptions, IsEmpty());
+  EXPECT_EQ(index.logs.size(), 1U);
+}
 
 TEST_F(DamagedSegmentTest, ClosedLogWithADamagedFrameIsNotRecovered) {
   commit_ticks(10);

@@ -1,7 +1,6 @@
 #include "tickwire/udp_client.h"
 
 #include <algorithm>
-#include <thread>
 
 #include "client/udp/client_socket.h"
 #include "common/error.h"
@@ -14,8 +13,6 @@ namespace {
 constexpr int kMaxDatagramsPerReceive = 2048;
 // After a longer pause of the caller, what waits in the socket has already passed the added link.
 constexpr Duration kMaxReceiveInterval = 1s;
-// The destructor's five rounds then outlast an outage of 60 ms.
-constexpr Duration kFinalRoundInterval = 20ms;
 
 TimePoint read_clock() { return std::chrono::steady_clock::now(); }
 
@@ -25,19 +22,15 @@ class UdpClient::Implementation {
  public:
   explicit Implementation(Client connecting_client) : client(std::move(connecting_client)) {}
 
-  // Bypasses the link model, whose queue nobody would drain. Sends the remaining rounds of closing
-  // datagrams early, and waits between them only if they are to free a seat.
+  // Bypasses the link model, whose queue nobody would drain. Sends all rounds of closing datagrams
+  // at once, because it must not block.
   ~Implementation() {
     link.reset();
     if (client.get_state() != ConnectionState::kDisconnected) {
       client.disconnect();
     }
-    send(read_clock());
-    for (TimePoint now = read_clock();
-         (now = std::max(now, client.get_next_deadline())) != kNever;) {
-      if (client.get_disconnect_reason() == DisconnectReason::kClosedByClient) {
-        std::this_thread::sleep_for(kFinalRoundInterval);
-      }
+    for (TimePoint now = read_clock(); now != kNever;
+         now = std::max(now, client.get_next_deadline())) {
       send(now);
     }
   }
