@@ -20,6 +20,7 @@ endif()
 if(TICKWIRE_BUILD_SERVER)
   tickwire_install_component(node match journal replication store node runtime migration cli)
   tickwire_install_component(server test_support local_cluster scenario development_cli)
+  tickwire_install_component(c_server c_server)
   install(DIRECTORY deploy scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/tickwire
     USE_SOURCE_PERMISSIONS)
 endif()
@@ -39,7 +40,7 @@ install(CODE "
   set(data_directory [[${CMAKE_INSTALL_DATADIR}/tickwire]])
   set(include_directory [[${CMAKE_INSTALL_INCLUDEDIR}]])
   include([[${CMAKE_CURRENT_LIST_DIR}/install_manual.cmake]])")
-install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/tickwire PATTERN build EXCLUDE)
+install(DIRECTORY bindings examples DESTINATION ${CMAKE_INSTALL_DATADIR}/tickwire PATTERN build EXCLUDE)
 
 # A release that breaks the source of a game needs a new major version.
 write_basic_package_version_file(tickwireConfigVersion.cmake COMPATIBILITY SameMajorVersion)

@@ -22,7 +22,7 @@ foreach(page IN LISTS pages)
     continue()
   endif()
   # "<" marks the links that are done, because those also start with "../".
-  string(REGEX REPLACE "\\]\\(\\.\\./(deploy|examples|scenarios)" "](<${data_link}/\\1" text "${text}")
+  string(REGEX REPLACE "\\]\\(\\.\\./(bindings|deploy|examples|scenarios)" "](<${data_link}/\\1" text "${text}")
   string(REPLACE "](../include/" "](<${include_link}/" text "${text}")
   string(REPLACE "](../docs/" "](" text "${text}")
   string(REPLACE "](../CHANGELOG.md" "](CHANGELOG.md" text "${text}")

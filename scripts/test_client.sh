@@ -42,14 +42,14 @@ check_standard_cpp() {
     "${sources[@]}" || fail "the client must be standard C++20"
 }
 
-list_api_names() { grep -oP '\b(TW_\w+[A-Z]\b|tw_\w+(?=\(| \{|\) ==))' "$1" | sort -u; }
+list_api_names() { grep -ohP '\b(TW_\w+[A-Z]\b|tw_\w+(?=\(| \{|\) ==))' "$@" | sort -u; }
 
 check_csharp_binding() {
-  mcs -unsafe -warnaserror -out:"$work_directory/Assertions.exe" examples/csharp_client/Native.cs \
+  mcs -unsafe -warnaserror -out:"$work_directory/Assertions.exe" bindings/csharp/Native*.cs \
     tests/packaging/BindingAssertions.cs
   mono "$work_directory/Assertions.exe" >"$work_directory/assertions.cpp"
   g++ -std=c++20 -fsyntax-only -Iinclude "$work_directory/assertions.cpp"
-  diff <(list_api_names include/tickwire/tickwire.h | grep -v -x -E 'TW_API|TW_BUILDING_LIBRARY') \
+  diff <(list_api_names include/tickwire/tickwire*.h | grep -v -x -E 'TW_API|TW_BUILDING_LIBRARY') \
     <(list_api_names "$work_directory/assertions.cpp") ||
     fail "the C# binding lacks the declarations above"
 }

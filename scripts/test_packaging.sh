@@ -79,7 +79,8 @@ test_c_api() {
   diff <(echo "$declared") <(echo "$exported")
   build_project prefix/share/tickwire/examples/c_client c_client -DCMAKE_PREFIX_PATH="$PWD/prefix" \
     -DCMAKE_C_FLAGS="-std=c99 -pedantic -Wall -Wextra -Werror" -DCMAKE_NO_SYSTEM_FROM_IMPORTED=ON
-  mcs -unsafe -warnaserror -out:HockeyClient.exe prefix/share/tickwire/examples/csharp_client/*.cs
+  mcs -unsafe -warnaserror -out:HockeyClient.exe prefix/share/tickwire/bindings/csharp/Native.cs \
+    prefix/share/tickwire/examples/csharp_client/*.cs
   play_through_failover hockey/hockey run_cpp_client run_c_client run_csharp_client
 }
 

@@ -47,20 +47,30 @@ tickwire_add_tests(store tickwire_local_cluster)
 tickwire_add_tests(migration tickwire_migration tickwire_local_cluster tickwire_test_support)
 tickwire_add_tests(sessions tickwire_node tickwire_test_support tickwire_client)
 tickwire_add_tests(node tickwire_scenario)
-tickwire_add_tests(runtime tickwire_local_cluster tickwire_test_support)
+tickwire_add_tests(runtime tickwire_local_cluster tickwire_test_support tickwire_client)
 tickwire_add_tests(scenario tickwire_scenario)
 tickwire_add_tests(arena arena_game tickwire_scenario)
 tickwire_add_tests(box2d_shooter box2d_shooter_game tickwire_scenario)
 tickwire_add_tests(simulation arena_game tickwire_scenario)
 # These start real processes, so scripts/test.sh runs them apart from the others.
 tickwire_add_tests(end_to_end arena_game box2d_shooter_game tickwire::server)
-add_dependencies(end_to_end_test tickwire box2d_shooter)
+add_dependencies(end_to_end_test tickwire box2d_shooter coins_server probe_engine)
+tickwire_add_internal_executable(probe_engine SOURCES end_to_end/probe_engine/main.cpp
+  LIBRARIES tickwire::c_server fmt::fmt)
+target_compile_features(probe_engine PRIVATE cxx_std_20)
+configure_file(end_to_end/probe_engine/game.toml ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/probe.toml
+  COPYONLY)
 foreach(number 1 2)
   tickwire_add_internal_executable(test_server_${number} SOURCES end_to_end/test_server/main.cpp
     LIBRARIES tickwire::server)
   target_compile_definitions(test_server_${number} PRIVATE TEST_SERVER_BUILD="test-${number}")
   add_dependencies(end_to_end_test test_server_${number})
 endforeach()
+# An engine's runtime cannot load a library that was built with a sanitizer.
+if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  tickwire_add_tests(end_to_end_engines tickwire::server)
+  add_dependencies(end_to_end_engines_test tickwire tickwire_c tickwire_c_server)
+endif()
 
 if(TICKWIRE_BUILD_FUZZERS)
   file(GLOB fuzz_sources CONFIGURE_DEPENDS fuzz/*_fuzzer.cpp)

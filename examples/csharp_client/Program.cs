@@ -1,7 +1,7 @@
 // Plays the hockey example through P/Invoke until the match ends. In Unity, RunFrame without its
 // wait is the body of Update, and the two callbacks also need [MonoPInvokeCallback].
 //
-//   mcs -unsafe -out:HockeyClient.exe *.cs
+//   mcs -unsafe -out:HockeyClient.exe *.cs ../../bindings/csharp/Native.cs
 //   hockey schema --output hockey.schema
 //   mono HockeyClient.exe hockey.schema TOKEN
 using System;

@@ -6,7 +6,7 @@
 
 #include "arena/bot.h"
 #include "arena/game.h"
-#include "tickwire/server.h"
+#include "tickwire/game_file_server.h"
 
 namespace {
 
@@ -29,7 +29,7 @@ int execute_viewer(std::vector<std::string> arguments) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return tickwire::run_command_line(
+  return tickwire::run_game_file_command_line(
       {.game = arena::make_game_definition(),
        .create_bot = arena::create_bot,
        .extra_commands = {{"play", "Play the arena in a window, or watch a replay",

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "c_api/boundary.h"
+#include "c_api/field_access.h"
 #include "tickwire/udp_client.h"
 
 // Forwards the notifications of its client to the C callbacks.
@@ -36,9 +36,6 @@ struct tw_client final : tickwire::ClientListener {
 };
 
 namespace tickwire::c_api {
-
-inline tw_object_id to_c_id(ObjectId id) { return {id.index, id.generation}; }
-inline ObjectId from_c_id(tw_object_id id) { return {id.index, id.generation}; }
 
 inline tw_address to_c_address(const Address& address) {
   tw_address result{.port = address.port};

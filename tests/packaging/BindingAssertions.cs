@@ -1,4 +1,4 @@
-// Prints C++ assertions that every declaration of the C# binding agrees with tickwire/tickwire.h:
+// Prints C++ assertions that every declaration of the C# binding agrees with the C headers:
 // constants, sizes and offsets of structs, and the parameters of functions and callbacks.
 using System;
 using System.Linq;
@@ -9,7 +9,7 @@ using System.Text.RegularExpressions;
 static class BindingAssertions
 {
     // A value's signature is its size, negated for a floating-point number.
-    const string Prelude = @"#include <tickwire/tickwire.h>
+    const string Prelude = @"#include <tickwire/tickwire_server.h>
 #include <array>
 #include <type_traits>
 template <class T> constexpr int signature = int{sizeof(T)} * (std::is_floating_point_v<T> ? -1 : 1);
@@ -24,6 +24,10 @@ template <class R, class... P> constexpr auto list_signatures(R (*)(P...)) {
         type == typeof(Tickwire.FieldKind) ? "TW_FIELD_" :
         type == typeof(Tickwire.Visibility) ? "TW_VISIBLE_TO_" :
         type == typeof(Tickwire.EventTiming) ? "TW_EVENTS_" :
+        type == typeof(Tickwire.CallKind) ? "TW_CALL_" :
+        type == typeof(Tickwire.LeaveReason) ? "TW_LEAVE_" :
+        type == typeof(Tickwire.Audience) ? "TW_AUDIENCE_" :
+        type == typeof(Tickwire.LogLevel) ? "TW_LOG_" :
         type == typeof(Tickwire.World) ? "TW_WORLD_" : "TW_";
 
     static int GetSignature(Type type) =>
@@ -78,10 +82,12 @@ template <class R, class... P> constexpr auto list_signatures(R (*)(P...)) {
                 PrintStruct(type);
             }
         }
-        foreach (MethodInfo method in typeof(Tickwire.Native).GetMethods().Where(method => method.IsStatic))
+        foreach (MethodInfo method in new[] { typeof(Tickwire.Native), typeof(Tickwire.NativeServer) }
+                     .SelectMany(type => type.GetMethods()).Where(method => method.IsStatic))
         {
             PrintFunction(method.Name, method);
         }
+        PrintFunction("tw_call_handler{}", typeof(Tickwire.CallHandler).GetMethod("Invoke"));
         foreach (FieldInfo field in typeof(Tickwire.Callbacks).GetFields().Where(field => field.Name != "UserData"))
         {
             Type type = types.Single(other => other.Name == field.Name.Replace("Handle", "") + "Callback");

@@ -14,6 +14,7 @@
 #include <map>
 
 #include "match/game_exception.h"
+#include "runtime/game/engine_process.h"
 #include "runtime/game/game_main.h"
 
 namespace tickwire {
@@ -152,10 +153,16 @@ class ServerLoop {
     child_events_ = {};
     sigprocmask(SIG_UNBLOCK, &child_signal_, nullptr);
     limit_memory(options.memory_limit_bytes);
+    send_game_notice(socket, {GameNotice::Kind::kStarted, getpid()});
+    std::optional<GameDefinition> failing_game;  // Reports why an engine's command did not start.
+    if (const GameFile* const file = find_game_file(game_)) {
+      failing_game.emplace(game_).create_match =
+          [error = execute_engine(*file, socket, memory_file)](const MatchInfo&) { return error; };
+    }
     Result<WorkerConnection> connection = WorkerConnection::attach(std::move(socket), memory_file);
     memory_file = {};
     if (connection.is_ok()) {
-      serve_game(game_, *connection, options.extra_load_cost);
+      serve_game(failing_game ? *failing_game : game_, *connection, options.extra_load_cost);
     }
     std::fflush(nullptr);
     _exit(connection.is_ok() ? EXIT_SUCCESS : EXIT_FAILURE);

@@ -1,7 +1,5 @@
 #include "runtime/game/worker_connection.h"
 
-#include <unistd.h>
-
 #include "common/error.h"
 
 namespace tickwire {
@@ -15,7 +13,6 @@ Result<WorkerConnection> WorkerConnection::attach(FileDescriptor socket,
                       "the node has game protocol version {}, but this process has {}",
                       (*memory)->protocol_version, kGameProtocolVersion);
   }
-  send_game_notice(socket, {GameNotice::Kind::kStarted, getpid()});
   return WorkerConnection(std::move(socket), *std::move(memory));
 }
 

@@ -1,5 +1,5 @@
-// P/Invoke declarations of all of tickwire/tickwire.h, which documents them. Copy this file into
-// your project. Types and members have the header's names in PascalCase.
+// P/Invoke declarations of all of tickwire/tickwire.h, which documents them. Types and members have
+// the header's names in PascalCase. This file needs no other; Client.cs is a safe layer above it.
 using System;
 using System.Runtime.InteropServices;
 
@@ -12,6 +12,7 @@ namespace Tickwire
         NotFound = 2,
         ResourceExhausted = 5,
         FailedPrecondition = 6,
+        Stopped = 7,
         Internal = 9,
     }
 

@@ -1,0 +1,39 @@
+namespace Tickwire
+{
+    // The rules of one match, as tickwire::Game in tickwire/game.h. An exception that leaves one of
+    // these methods aborts the match, with its message and stack trace as the reason.
+    public abstract class Game
+    {
+        // Always first. Load the level here. There is no world yet.
+        public virtual void Load(Server server) { }
+        // Populates the world of a new match. An instance that continues one gets Restore instead.
+        public virtual void Start(Server server) { }
+
+        public abstract void HandleJoin(Server server, JoinInfo join);
+        public virtual void HandleDisconnect(Server server, uint player) { }
+        public virtual void HandleReconnect(Server server, uint player) { }
+        public abstract void HandleLeave(Server server, uint player, LeaveReason reason);
+        // Returns the reply, or null.
+        public virtual string HandleBackendCommand(Server server, string command) => null;
+        public abstract void ApplyInput(Server server, PlayerInput input);
+        public virtual void HandleMissingInput(Server server, uint player) { }
+        // `command` comes from an untrusted client.
+        public virtual void HandlePlayerCommand(Server server, uint player, byte[] command) { }
+        public virtual void Step(Server server) { }
+        // Call Server.Finish here to supply a result.
+        public virtual void HandleEndRequest(Server server) { }
+
+        // Returns all state that is not in the world, or null. It runs after every tick.
+        public virtual byte[] Save() => null;
+        // Continues the match from the world, which is read-only here, and from the output of Save.
+        public virtual void Restore(Server server, byte[] saved) { }
+    }
+
+    public struct JoinInfo
+    {
+        public uint Player;
+        public string PlayerId;
+        public byte[] PlayerData;
+        public bool IsSpectator;
+    }
+}
