@@ -141,7 +141,7 @@ Status write_numbers(World& world, tw_field field, const tw_object_id* ids, size
   for (size_t index = 0; index < count; ++index) {
     const ObjectId id = from_c_id(ids[index]);
     if (is_float) {
-      world.set(id, FloatField{info.column, info.precision}, static_cast<float>(values[index]));
+      world.set(id, make_float_field(info), static_cast<float>(values[index]));
     } else {
       world.set(id, IntField{info.column}, static_cast<std::int32_t>(values[index]));
     }

@@ -58,7 +58,7 @@ void read_drawn_numbers(tw_client& handle, tw_world world_kind, const FieldInfo&
     read_all(
         [blender = FieldBlender(*handle.frame, field)](ObjectId id) { return blender.blend(id); });
   } else if (field.kind == FieldKind::kFloat) {
-    const FloatField float_field{field.column, field.precision};
+    const FloatField float_field = make_float_field(field);
     read_all(
         [&](ObjectId id) { return handle.get_client().get_smoothed(id, float_field, handle.now); });
   } else {

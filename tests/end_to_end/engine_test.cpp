@@ -132,7 +132,7 @@ TEST_F(ServerApiTest, MisuseNamesTheArgumentAndLeavesTheMatchRunning) {
                   "1: field \"$owner\" is read-only",
                   "1: size (9) exceeds the max_size (8) of field \"name\"",
                   "1: type \"secret\" lacks has_owner",
-                  "1: player (1000) must be from 0 to 3",
+                  "1: player (1000) must be from 0 to 67",
                   "1: group (65536) must be from 0 to 65535",
                   "1: type \"player\" lacks has_viewer_mask",
                   "1: type \"secret\" lacks rewindable",

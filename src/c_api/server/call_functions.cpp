@@ -309,7 +309,7 @@ tw_status tw_server_rewind_numbers(tw_server* server, const tw_view_time* time, 
       });
     };
     if (info.kind == FieldKind::kFloat) {
-      rewind_all(FloatField{info.column, info.precision});
+      rewind_all(make_float_field(info));
     } else {
       rewind_all(IntField{info.column});
     }
