@@ -24,7 +24,7 @@ TEST_PACKAGES=(
   pg-auto-failover-cli postgresql-15-auto-failover procps
   shellcheck
   xauth xdotool xvfb
-  g++-mingw-w64-x86-64-posix jq mono-mcs mono-runtime
+  g++-mingw-w64-x86-64-posix godot3-server jq mono-mcs mono-runtime
   g++-aarch64-linux-gnu qemu-user wine wine64
 )
 

@@ -69,7 +69,7 @@ endforeach()
 # An engine's runtime cannot load a library that was built with a sanitizer.
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   tickwire_add_tests(end_to_end_engines tickwire::server)
-  add_dependencies(end_to_end_engines_test tickwire tickwire_c tickwire_c_server)
+  add_dependencies(end_to_end_engines_test tickwire tickwire_godot_client tickwire_godot_server)
 endif()
 
 if(TICKWIRE_BUILD_FUZZERS)

@@ -41,6 +41,7 @@ Status execute_engine(const GameFile& file, const FileDescriptor& socket,
     arguments.push_back(argument.data());
   }
   arguments.push_back(nullptr);
+  dup2(STDOUT_FILENO, STDERR_FILENO);  // The node's standard error has only JSON lines.
   if (!file.path.has_parent_path() || chdir(file.path.parent_path().c_str()) == 0) {
     execvp(arguments[0], arguments.data());
   }

@@ -1,0 +1,53 @@
+// The add-on in Debian's headless Godot 3, with real nodes.
+#include "support/engine_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class GodotTest : public EngineTest {
+ protected:
+  void SetUp() override {
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread reads the environment yet.
+    setenv("XDG_DATA_HOME", get_path().c_str(), 1);  // Godot creates a directory there.
+    std::filesystem::copy(TICKWIRE_SOURCE_DIRECTORY "/examples/godot_shooter", get_path());
+    std::filesystem::create_directory_symlink(TICKWIRE_BINARY_DIRECTORY "/../addons",
+                                              get_path("addons"));
+  }
+
+  // A local cluster's log also has the node's standard output, where Godot's lines are not JSON.
+  void TearDown() override {
+    if (HasFailure()) {
+      EngineTest::TearDown();
+    }
+  }
+};
+
+TEST_F(GodotTest, ShooterPlaysThroughAFailoverWithoutACorrection) {
+  play_shooter(get_path("shooter.toml"), {"godot3-server", "--path", get_path(), "client.tscn"});
+}
+
+TEST_F(GodotTest, MisuseAndScriptErrorsArePrintedAndLeaveTheMatchRunning) {
+  write_file("server.gd", R"(extends "res://addons/tickwire/server.gd"
+var count = 0
+func _handle_backend_command(command):
+	count += 1
+	if command == "misuse":
+		world.spawn(9)
+		world.spawn("player")
+	elif command == "null":
+		get_node_or_null("Absent").get_name()
+	return "%d %s" % [count, command]
+)");
+  start_game_cluster(get_path("shooter.toml"));
+  start_match();
+  EXPECT_EQ(send_command("misuse"), "1 misuse");
+  send_command("null");
+  EXPECT_EQ(send_command("größe"), "3 größe");
+  for (const char* const error :
+       {"type_index (9) must be below 1", "argument 1 must be an int", "null instance"}) {
+    EXPECT_TRUE(wait_for_log_text(api_node, error)) << error;
+  }
+}
+
+}  // namespace
+}  // namespace tickwire::test
