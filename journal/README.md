@@ -94,6 +94,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Creations that lengthen their own queue](creation-queue.md)
 - [Naming the cause, and staying reachable](unready-nodes.md)
 - [Version 0.3 on real machines](real-machines-0.3.md)
+- [A server API for engines](server-c-api.md)
 
 ## Testing and packaging
 

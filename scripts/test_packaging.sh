@@ -84,6 +84,25 @@ test_c_api() {
   play_through_failover hockey/hockey run_cpp_client run_c_client run_csharp_client
 }
 
+# Follows docs/engines.md.
+test_engines() {
+  prepare_installation
+  local share=prefix/share/tickwire game
+  diff <(grep -oP '^TW_API .*?\Ktw_\w+(?=\()' prefix/include/tickwire/tickwire_server.h | sort) \
+    <(nm --dynamic --defined-only --just-symbols prefix/lib/libtickwire_server.so | sort)
+  build_project $share/examples/c_server c_server -DCMAKE_PREFIX_PATH="$PWD/prefix" \
+    -DCMAKE_C_FLAGS="-std=c99 -pedantic -Wall -Wextra -Werror" -DCMAKE_NO_SYSTEM_FROM_IMPORTED=ON
+  build_project $share/bindings/godot3 addon -DCMAKE_PREFIX_PATH="$PWD/prefix" \
+    -DCMAKE_CXX_FLAGS="-Wall -Wextra -Wshadow -Werror"
+  cp -r $share/examples/{csharp,godot}_shooter .
+  cp -r addon/addons godot_shooter
+  mcs -unsafe -out:csharp_shooter/Shooter.exe csharp_shooter/*.cs $share/bindings/csharp/*.cs
+  for game in c_server/coins.toml {csharp,godot}_shooter/shooter.toml; do
+    LD_LIBRARY_PATH=$PWD/prefix/lib XDG_DATA_HOME=$PWD run_quietly prefix/bin/tickwire \
+      --game "$game" scenario run csharp_shooter/failover.toml --set match.player_count=16
+  done
+}
+
 # This client encrypts with OpenSSL, and on x86-64 the server does not.
 test_client_only() {
   prepare_installation
@@ -121,7 +140,7 @@ test_deb() {
 }
 
 tests=("$@")
-((${#tests[@]} > 0)) || tests=(find_package production_node manual_links c_api client_only fetch_content deb)
+((${#tests[@]} > 0)) || tests=(find_package production_node manual_links c_api engines client_only fetch_content deb)
 for name in "${tests[@]}"; do
   echo "Packaging test: $name"
   "test_$name"

@@ -22,12 +22,21 @@ class CSharpTest : public EngineTest {
              kSourceDirectory / "bindings/csharp/*.cs", kSourceDirectory / directory / "*.cs"}),
         exits_with(0));
   }
+
+  void build_shooter() {
+    std::filesystem::copy(kSourceDirectory / "examples/csharp_shooter", get_path());
+    compile_program("examples/csharp_shooter", "Shooter.exe");
+  }
 };
 
 TEST_F(CSharpTest, ShooterPlaysThroughAFailoverWithoutACorrection) {
-  compile_program("examples/csharp_shooter", "Shooter.exe");
-  std::filesystem::copy(kSourceDirectory / "examples/csharp_shooter/shooter.toml", get_path());
+  build_shooter();
   play_shooter(get_path("shooter.toml"), {"mono", get_path("Shooter.exe"), "client"});
+}
+
+TEST_F(CSharpTest, ShooterPassesTheScenarioWith64PlayersAndAKilledPrimary) {
+  build_shooter();
+  run_shooter_scenario();
 }
 
 TEST_F(CSharpTest, CaughtExceptionIsHarmlessAndAnUncaughtOneAbortsTheMatch) {

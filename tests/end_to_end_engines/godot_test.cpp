@@ -26,6 +26,10 @@ TEST_F(GodotTest, ShooterPlaysThroughAFailoverWithoutACorrection) {
   play_shooter(get_path("shooter.toml"), {"godot3-server", "--path", get_path(), "client.tscn"});
 }
 
+TEST_F(GodotTest, ShooterPassesTheScenarioWith64PlayersAndAKilledPrimary) {
+  run_shooter_scenario();
+}
+
 TEST_F(GodotTest, MisuseAndScriptErrorsArePrintedAndLeaveTheMatchRunning) {
   write_file("server.gd", R"(extends "res://addons/tickwire/server.gd"
 var count = 0

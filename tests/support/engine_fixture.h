@@ -99,6 +99,13 @@ class EngineTest : public ClusterTest {
     }
   }
 
+  // Runs failover.toml of a shooter example that has been copied to the test's directory.
+  void run_shooter_scenario() const {
+    const CommandResult result = run_command({kStockProgram, "--game", get_path("shooter.toml"),
+                                              "scenario", "run", get_path("failover.toml")});
+    EXPECT_THAT(result, exits_with(0, " 0 violations"));
+  }
+
   std::shared_ptr<const Schema> schema;
   std::size_t api_node = 0;
 
