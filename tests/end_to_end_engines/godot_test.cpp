@@ -30,6 +30,35 @@ TEST_F(GodotTest, ShooterPassesTheScenarioWith64PlayersAndAKilledPrimary) {
   run_shooter_scenario();
 }
 
+TEST_F(GodotTest, FreedClientLeavesAnotherUsableAndItsWorldsReportAnError) {
+  ASSERT_THAT(run_command({kStockProgram, "--game", get_path("shooter.toml"), "schema", "--output",
+                           get_path("schema")}),
+              exits_with(0));
+  start_game_cluster(get_path("shooter.toml"));
+  start_match();
+  write_file("clients.gd", R"gd(extends SceneTree
+const Client = preload("res://addons/tickwire/client.gd")
+func _initialize():
+	var file = File.new()
+	file.open("res://schema", File.READ)
+	var schema_file = file.get_buffer(file.get_len())
+	var clients = [Client.new(), Client.new()]
+	for index in 2:
+		clients[index].connect_to_match(schema_file, OS.get_cmdline_args()[index - 2])
+	var world = clients[0].view
+	clients[0].free()
+	world.list_objects(0)
+	world = null
+	printerr("corrections: ", clients[1].get_stats().correction_count)
+	clients[1].free()
+	quit()
+)gd");
+  EXPECT_THAT(run_command({"godot3-server", "--path", get_path(), "--script", "clients.gd",
+                           issue_token(api_node, "m", "alice"), issue_token(api_node, "m", "bob")}),
+              testing::AllOf(exits_with(0, "the client is not connected"),
+                             exits_with(0, "corrections: 0")));
+}
+
 TEST_F(GodotTest, MisuseAndScriptErrorsArePrintedAndLeaveTheMatchRunning) {
   write_file("server.gd", R"(extends "res://addons/tickwire/server.gd"
 var count = 0

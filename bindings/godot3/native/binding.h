@@ -87,9 +87,10 @@ RawVariant run_function(const char* name, const RawHandle& array,
                         Result (*function)(Parameters...)) {
   try {
     const std::vector<Variant> arguments = list_elements(array);
-    std::size_t index = 0;
-    std::tuple<std::decay_t<Parameters>...> values{
-        convert_argument<std::decay_t<Parameters>>(arguments, index++)...};
+    auto values = [&]<std::size_t... kIndices>(std::index_sequence<kIndices...>) {
+      return std::tuple<std::decay_t<Parameters>...>{
+          convert_argument<std::decay_t<Parameters>>(arguments, kIndices)...};
+    }(std::index_sequence_for<Parameters...>());
     if constexpr (std::is_void_v<Result>) {
       std::apply(function, values);
     } else {

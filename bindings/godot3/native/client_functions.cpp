@@ -20,10 +20,11 @@ template <tw_status kTolerated = TW_OK, class... Parameters, class... Arguments>
 bool call_client(tw_status (*function)(tw_client*, Parameters...), const Connection* connection,
                  Arguments... arguments) {
   if (connection == nullptr) {
-    throw std::runtime_error("connect_to_match has not succeeded");
+    throw std::runtime_error("the client is not connected, or has been freed");
   }
   const tw_status status = function(connection->client, arguments...);
-  if (status != TW_OK && status != kTolerated) {
+  const bool is_tolerated = status == kTolerated;
+  if (status != TW_OK && !is_tolerated) {
     throw std::runtime_error(tw_client_get_error_message(connection->client));
   }
   return status == TW_OK;
