@@ -230,28 +230,6 @@ TEST_P(UdpClientTest, SlowFramesSubmitSeveralInputsEach) {
   }));
 }
 
-class UdpClientKnownIssueTest : public UdpClientTest {};
-
-TEST_P(UdpClientKnownIssueTest, ReleasesItsSeatIfItIsDestroyedDuringAnOutage) {
-  std::optional<UdpClient> client = *UdpClient::connect(options, token);
-  ASSERT_TRUE(play_ten_inputs(*client));
-  serve();
-  client.reset();
-  const std::span<const ReceivedDatagram> datagrams = received.receive(socket);
-  ASSERT_FALSE(datagrams.empty());
-  for (const ReceivedDatagram& datagram : datagrams) {
-    if (datagram.receive_time > datagrams.front().receive_time + 60ms) {
-      cluster.get_primary().gateway.handle_datagram(datagram.source, datagram.bytes, cluster.now,
-                                                    cluster.now);
-    }
-  }
-  cluster.run_for(200ms);
-  test::expect_known_failure(
-      [&] { EXPECT_EQ(cluster.get_match().get_seat_table().count_players(), 0U); });
-}
-
-INSTANTIATE_TEST_SUITE_P(Ipv4, UdpClientKnownIssueTest, testing::Values("127.0.0.1:1"));
-
 TEST_P(UdpClientTest, AnInvalidLinkIsRefused) {
   EXPECT_THAT(UdpClient::connect(options, token, LinkOptions{.loss_percent = 101})
                   .get_status()
@@ -260,6 +238,26 @@ TEST_P(UdpClientTest, AnInvalidLinkIsRefused) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Ipv4AndIpv6, UdpClientTest, testing::Values("127.0.0.1:1", "[::1]:1"));
+
+class UdpClientKnownIssueTest : public UdpClientTest {};
+
+TEST_P(UdpClientKnownIssueTest, ReleasesItsSeatIfItIsDestroyedDuringAnOutage) {
+  std::optional<UdpClient> client = *UdpClient::connect(options, token);
+  ASSERT_TRUE(play_ten_inputs(*client));
+  serve();
+  client.reset();
+  std::size_t lost_count = 0;
+  while (const std::size_t count = received.receive(socket).size()) {
+    lost_count += count;
+  }
+  ASSERT_GT(lost_count, 0U);
+  const TimePoint end_time = read_monotonic_clock() + 200ms;
+  ASSERT_TRUE(serve_until([&] { return read_monotonic_clock() > end_time; }));
+  test::expect_known_failure(
+      [&] { EXPECT_EQ(cluster.get_match().get_seat_table().count_players(), 0U); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Ipv4, UdpClientKnownIssueTest, testing::Values("127.0.0.1:1"));
 
 }  // namespace
 }  // namespace tickwire
