@@ -60,6 +60,22 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Whose store is it?](store-identity.md)
 - [A journal that is deleted under a running node](deleted-journals.md)
 
+## Consensus per match and the store
+
+- [Abort frames, command ids and kicks](abort-frames-and-backend-requests.md)
+- [Ballots on slow and lossy links](ballots-on-slow-links.md)
+- [The cost of per-match consensus at peak](control-plane-cost.md)
+- [Drains and damaged outbox files](drain-and-damaged-files.md)
+- [Event pages of a running match over a slow link](event-pages.md)
+- [Verifying a generated match id](generated-match-ids.md)
+- [The node directory, and placement by reported load](node-directory.md)
+- [The outbox: one loop from a replica's file to the store](outbox.md)
+- [Outcome recovery and the phase `unresolved`](outcome-recovery.md)
+- [Per-match consensus](per-match-consensus.md)
+- [One SQL store, and the import of old clusters](sql-store.md)
+- [The sweep of per-match consensus](sweep-0.5.md)
+- [The lists of deleted and ported tests, and their review](test-changes/review.md)
+
 ## Nodes and the fleet
 
 - [The cost of a match tick](tick-cost.md)
@@ -98,6 +114,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 
 ## Testing and packaging
 
+- [The duration of the tests](test-duration.md)
 - [The simulator and the sweep](simulator.md)
 - [The time and memory of the fleet simulation](fleet-simulation.md)
 - [The checker](checker.md)
