@@ -37,6 +37,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 ## Replication and storage
 
 - [Replication design](replication-design.md)
+- [The model of the protocol, and mutation tests](protocol-model.md)
 - [One standby or two](standby-count.md)
 - [Does the second standby need to simulate?](passive-standby.md)
 - [The failure timeout](failure-detection.md)

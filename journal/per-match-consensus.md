@@ -27,4 +27,4 @@ added to that design. All figures are simulated, with `tests/support/replica_clu
 ## Evidence
 
 The four randomized tests pass with seeds 1 to 1,150. `CompetingProposersDecideOneRecordPerRevision` passes 150 seeds of
-10,000 steps. The repository has no model of the implemented protocol, and no mutation test has been run on its safety rules.
+10,000 steps. The model and the mutation tests are in [protocol-model.md](protocol-model.md).

@@ -2,13 +2,13 @@
 # Installs missing packages, builds, and runs the stages in the arguments, by default all of them:
 #   release, asan, tsan   the tests: optimized, with ASan, UBSan and the fuzzers, and with TSan
 #   lint                  clang-format, clang-tidy and shellcheck
-#   arm64, client, packaging, viewer    scripts/test_NAME.sh
+#   model, arm64, client, packaging, viewer    scripts/test_NAME.sh
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/packages.sh
 source tests/support/background_jobs.sh
 
-ALL_STAGES=(release asan tsan lint arm64 client packaging viewer)
+ALL_STAGES=(release asan tsan lint model arm64 client packaging viewer)
 stages=("${@:-${ALL_STAGES[@]}}")
 presets=()
 for stage in "${stages[@]}"; do
@@ -53,6 +53,10 @@ done
 if has_stage lint; then
   print_step "Linting"
   nice scripts/lint.sh
+fi
+if has_stage model; then
+  print_step "Checking the models"
+  nice scripts/test_model.sh
 fi
 if has_stage arm64; then
   print_step "Running the arm64 test"

@@ -1,0 +1,164 @@
+// Rules O1 to O6 of docs/replication.md: the voters' disks, the end, and outcome recovery.
+//
+// The model allows more than the code does. A decision is one step and needs no quorum, any voter
+// can learn any decided record, and a linked revision reaches all voters at once.
+
+#ifndef VOTER_COUNT
+#define VOTER_COUNT 3  // Of all records together, from 2 to 4.
+#endif
+#ifndef DECISIONS
+#define DECISIONS 3
+#endif
+#ifndef DISK_FAULTS
+#define DISK_FAULTS 0  // Wiped disks and corrupt entries.
+#endif
+
+#include "voter_sets.pml"
+
+mtype = { running, ended, aborted, live, stopped, restarted };
+
+typedef Voter {
+  mtype state = live;
+  byte revision;
+  byte last_listed_revision;
+  byte disk_revision = NONE  // NONE without an entry.
+}
+
+Voter voters[VOTER_COUNT];
+byte listed_voters[DECISIONS + 2];
+byte first_revisions[VOTER_COUNT];
+mtype phases[DECISIONS + 2] = running;
+byte newest_revision;
+byte linked_revision = 1;
+mtype outcome = running;  // As published.
+byte disk_fault_count;
+hidden byte loop_index;
+
+#define own voters[_pid]
+#define newest_voters listed_voters[newest_revision]
+
+inline publish_outcome(phase) {
+  CHECK(single_outcome, outcome == running || outcome == phase);
+  outcome = phase
+}
+
+inline decide_record(voter_set, phase) {
+  listed_voters[newest_revision + 1] = voter_set;
+  newest_revision++;
+  phases[newest_revision] = phase;
+  for (loop_index : 0 .. VOTER_COUNT - 1) {
+    first_revisions[loop_index] = (HAS(newest_voters, loop_index) && !HAS(listed_voters[newest_revision - 1], loop_index)
+                              -> newest_revision : first_revisions[loop_index])
+  }
+  skip  // A d_step cannot end with a loop.
+}
+
+#ifdef OMIT_O1_FINAL_IS_LAST
+#define MAY_DECIDE (newest_revision > 0 && newest_revision <= DECISIONS)
+#else
+#define MAY_DECIDE (newest_revision > 0 && newest_revision <= DECISIONS && phases[newest_revision] == running)
+#endif
+#ifdef OMIT_O1_SAME_VOTERS
+#define FINAL_VOTERS (newest_voters | BIT(_pid))
+#else
+#define FINAL_VOTERS newest_voters
+#endif
+#ifdef OMIT_O2_LINK
+#define IS_LINKED true
+#else
+#define IS_LINKED (linked_revision >= newest_revision)
+#endif
+#ifdef OMIT_O2_FIRST_REVISION
+#define CONTINUES_CHAIN true
+#else
+#define CONTINUES_CHAIN (first_revisions[_pid] <= linked_revision)
+#endif
+#if defined(OMIT_O2_LAST_REVISION)
+#define LINK own.disk_revision
+#elif defined(OMIT_O2_FSYNC)
+#define LINK MIN(own.revision, own.last_listed_revision + 1)
+#else
+#define LINK MIN(own.disk_revision, own.last_listed_revision + 1)
+#endif
+#ifdef OMIT_O3_LISTED_VOTER
+#define MAY_STORE(r) true
+#else
+#define MAY_STORE(r) (phases[r] != ended || HAS(listed_voters[r], _pid) || outcome == ended)
+#endif
+
+#if defined(OMIT_O5_STOP)
+#define IS_FROZEN(v) (voters[v].state == restarted || voters[v].disk_revision == voters[v].revision)
+#else
+#define IS_FROZEN(v) (voters[v].state == restarted || \
+                      (voters[v].state == stopped && voters[v].disk_revision == voters[v].revision))
+#endif
+#ifdef OMIT_O5_ENTRY
+#define CAN_REPORT(v) IS_FROZEN(v)
+#else
+#define CAN_REPORT(v) (IS_FROZEN(v) && voters[v].disk_revision != NONE)
+#endif
+#define REPORTS_NO_SUCCESSOR(v, r) (v < VOTER_COUNT && CAN_REPORT(v % VOTER_COUNT) && \
+    (voters[v % VOTER_COUNT].disk_revision == NONE || voters[v % VOTER_COUNT].disk_revision <= r))
+#define GET_REPORTERS(r) (listed_voters[r] & (REPORTS_NO_SUCCESSOR(0, r) | REPORTS_NO_SUCCESSOR(1, r) << 1 | \
+                          REPORTS_NO_SUCCESSOR(2, r) << 2 | REPORTS_NO_SUCCESSOR(3, r) << 3))
+#ifdef OMIT_O4_ALL_REPORTS
+#define HAS_REPORTS(r) (2 * COUNT(GET_REPORTERS(r)) > COUNT(listed_voters[r]))
+#else
+#define HAS_REPORTS(r) (GET_REPORTERS(r) == listed_voters[r])
+#endif
+
+#define IS_UNUSED(v) (first_revisions[v] == 0)
+// Recovery follows a later record by starting again, so only its last record matters.
+#define FOR_REVISION(r) \
+  :: d_step { r <= newest_revision && own.state == live && own.revision < r && MAY_STORE(r) && \
+              phases[own.revision] == running -> \
+       own.revision = r; \
+       own.last_listed_revision = (HAS(listed_voters[r], _pid) -> r : own.last_listed_revision) } \
+  :: d_step { _pid == 0 && r <= newest_revision && phases[r] == running && HAS_REPORTS(r) -> \
+       publish_outcome(aborted) }
+
+active [VOTER_COUNT] proctype run_voter() {
+  do
+  :: d_step { newest_revision == 0 && VOTER_COUNT > 2 -> decide_record(BIT(VOTER_COUNT - 2) - 1, running) }
+#ifndef ONLY_SWAPS
+  :: d_step { newest_revision == 0 -> decide_record(BIT(VOTER_COUNT - 1) - 1, running) }
+  // The next record keeps the voters, adds this one, or removes it.
+  :: d_step { MAY_DECIDE && (IS_UNUSED(_pid) || HAS(newest_voters, _pid)) ->
+       decide_record(newest_voters | BIT(_pid), running) }
+  :: d_step { MAY_DECIDE && (newest_voters & ~BIT(_pid)) -> decide_record(newest_voters & ~BIT(_pid), running) }
+#endif
+  // This voter replaces another.
+  :: d_step { MAY_DECIDE && IS_UNUSED(_pid) -> decide_record(newest_voters & (newest_voters - 1) | BIT(_pid), running) }
+  :: d_step { MAY_DECIDE && IS_LINKED -> decide_record(FINAL_VOTERS, ended) }
+  :: d_step { MAY_DECIDE -> decide_record(FINAL_VOTERS, aborted); publish_outcome(aborted) }
+  FOR_REVISION(1)
+  FOR_REVISION(2)
+  FOR_REVISION(3)
+#if DECISIONS > 2
+  FOR_REVISION(4)
+#endif
+#if DECISIONS > 3
+  FOR_REVISION(5)
+#endif
+  :: d_step { own.state != restarted -> own.disk_revision = own.revision }
+  // Voter::raise_linked_revision.
+  :: d_step { own.state == live && own.disk_revision != NONE && own.last_listed_revision > 0 &&
+              CONTINUES_CHAIN && LINK > linked_revision -> linked_revision = LINK }
+  // VoterTable::announce_recovered_link.
+  :: d_step { own.state == restarted && own.disk_revision != NONE && own.disk_revision > linked_revision &&
+              phases[own.disk_revision] == running && HAS(listed_voters[own.disk_revision], _pid) &&
+              CONTINUES_CHAIN -> linked_revision = own.disk_revision }
+#ifdef OMIT_O3_FSYNC
+  :: d_step { phases[own.revision] == ended -> publish_outcome(ended) }
+#endif
+  :: d_step { own.disk_revision != NONE && phases[own.disk_revision] == ended -> publish_outcome(ended) }
+  :: d_step { own.state == live && phases[own.revision] == running -> own.state = stopped }
+  :: d_step { own.state != restarted ->
+       own.state = restarted; own.revision = 0; own.last_listed_revision = 0 }
+  // The entry is deleted when the store has the outcome, or expires without a record.
+  :: d_step { own.disk_revision != NONE && (outcome != running || own.disk_revision == 0) ->
+       own.state = restarted; own.revision = 0; own.last_listed_revision = 0; own.disk_revision = NONE }
+  :: d_step { own.state == restarted && disk_fault_count < DISK_FAULTS ->
+       disk_fault_count++; own.disk_revision = NONE }
+  od
+}
