@@ -33,7 +33,7 @@ average of 80 to 125 from compilers, which makes every cache miss dearer and the
 ## Cost
 
 `scenario run` with two nodes of one core each, one standby, and six arena matches of 64 players. CPU time per match tick,
-in us, alternating with the parent commit:
+in us, alternating with an earlier commit without game processes:
 
 | Frames | In the node's process | In child processes |
 | --- | --- | --- |
@@ -46,6 +46,20 @@ loaded machine.** Profiles that are scaled by the unchanged network and encoder 
 context switches and wake-ups are 1.8, copies 0.7, decoding the inputs again 0.6, and canonicalizing and recording the world
 twice 0.4. The rest is spread thinly over code that runs with a cold cache and TLB. The prefetch lowered the child's share of
 all samples from 7.0, 7.0 and 7.4% to 6.7, 6.7 and 6.8%. A game process has a PSS of 0.63 MiB, or 0.8 MiB once it runs.
+
+Later runs had three nodes of one core each, two standbys and 15 matches. The other cores were 60 to 100% busy:
+
+| Frames | In the node's process | In child processes | Mean difference |
+| --- | --- | --- | --- |
+| State | 1,454, 1,350, 1,436 | 1,426, 1,482, 1,508 | 4% |
+| Selected by the primary, for a deterministic arena | 1,384, 1,405, 1,363 | 1,488, 1,458, 1,637 | 10% |
+
+In the second row, the p99.9 of the view lag rose from 97.1, 97.4 and 98.3 ms to 99.2, 98.7 and 105.4 ms. In the first it
+was 102 to 118 ms before and 100 to 103 ms after. Only an idle machine can decide either target.
+
+`scenarios/game_faults.toml` passes in the simulator. Two real runs on that machine had no violation, abort or node exit,
+and disconnected only the two players. Both failed the bound of 100 ms on the lag, with 104 and 152 ms, and warned that the
+bots were short of CPU. The first also had a third primary change, and the second had 20 seconds below the minimum rate.
 
 ## Wrong guesses
 
