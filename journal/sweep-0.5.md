@@ -54,3 +54,32 @@ failover. Keeping removed voters in the record until they are linked needs a lar
 
 Late resumption with a throttled primary and loss between nodes, and a low rate on an overloaded CPU with several matches, are now
 marked as known issues. They counted as failures in 0.4.0, so its numbers are not comparable.
+
+## Results
+
+The target was 100,000 new seeds without a failure. The three sweeps after the fixes reached 37,500, at 10 to 11 seeds per core-second
+with `-O3`, because they shared the machine with other tests. None had a violation or a changed outcome, but ten seeds failed.
+
+| Commit | Seeds | Marked as known issues | Failed |
+| --- | --- | --- | --- |
+| b50620bf | 10,000 from 2000000 | 6 | 2000534, 2003490, 2005591 |
+| 16b538b0 | 17,500 from 3000000 | 18 | 3001762, 3002569, 3008195, 3014603, 3017170 |
+| 26ccd62e | 10,000 from 4000000 | 3 | 4001594, 4007597 |
+
+| Seeds | Failure | State |
+| --- | --- | --- |
+| 2003490 | Play resumes late, because a throttled primary needs 2.3 s for a proposal to four voters. | `PlayResumesIfAThrottledPrimaryHasFiveVoters` |
+| 3002569, 4001594 | Play resumes late with a throttled machine. | Not analysed |
+| 3001762, 3014603, 3017170 | Under overload, seconds with fewer than 20 snapshots, or a refusal above that rate | The symptoms of `OverloadKnownIssueTest`. The first follows a drain, so that bug remains although its old seeds pass. |
+| 3008195 | A low rate for a second on a primary whose tick takes 93 ms | Not analysed |
+| 2000534 | A result waits for a running node that lost its seed in a power loss. | `MissingNodesNamesNoRunningNodeThatHasLostItsSeed` |
+| 2005591 | The match stays `unresolved`. A delayed proposal listed a spare that had discarded itself, and the primary's disk was then wiped. | Open. The checks count that spare as a live replica. |
+| 4007597 | Play resumes late with a level load. | Not analysed |
+
+A part of a fourth sweep was stopped early. Its failures were two errors of the checks, since fixed, and a low rate under overload
+(2017343). In an earlier one, the clients of seed 117712 got no snapshot for 5 s after a takeover in a partition. That is unexplained,
+and the seed passed after unrelated changes. The files of the open cases with a distinct cause are in `open-faults/`.
+
+Of the 42 saved failing scenarios of 0.4.0, 33 pass, including 913000696, 913000906, 913001000 and 913003314. Other timing alone can make
+a seed pass. Four fail with a throttled primary (513206, 517788, 535271, 551146), one with that and a level load (532024), and three with an
+overloaded CPU (544114, 563133, 578856). Seed 518454 has one second with 17 snapshots under a downlink cap, which I did not analyse.
