@@ -74,7 +74,7 @@ with `-O3`, because they shared the machine with other tests. None had a violati
 | 3008195 | A low rate for a second on a primary whose tick takes 93 ms | Not analysed |
 | 2000534 | A result waits for a running node that lost its seed in a power loss. | `MissingNodesNamesNoRunningNodeThatHasLostItsSeed` |
 | 2005591 | The match stays `unresolved`. A delayed proposal listed a spare that had discarded itself, and the primary's disk was then wiped. | Open. The checks count that spare as a live replica. |
-| 4007597 | Play resumes late with a level load. | Not analysed |
+| 4007597 | Play resumes 2.1 s after the primary lost its clients for a second, because its game then hangs for another. | Open. The checks give the hang no deadline of its own. |
 
 A part of a fourth sweep was stopped early. Its failures were two errors of the checks, since fixed, and a low rate under overload
 (2017343). In an earlier one, the clients of seed 117712 got no snapshot for 5 s after a takeover in a partition. That is unexplained,
