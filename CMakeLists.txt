@@ -51,6 +51,8 @@ if(TICKWIRE_BUILD_TESTS)
   add_subdirectory(examples/box2d_shooter)
   add_subdirectory(examples/c_client)
   add_subdirectory(examples/c_server)
+  # The sanitized libraries need the C++ part of the sanitizers' runtime.
+  set_target_properties(coins_server PROPERTIES LINKER_LANGUAGE CXX)
   add_subdirectory(bindings/godot3)
   include(cmake/precompiled_headers.cmake)
 endif()

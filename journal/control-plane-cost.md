@@ -19,3 +19,21 @@ and one node killed. 4e4d7b94 and 06775c90 ran alternately, three times each.
 No run had a violation. The gap and the CPU time are unchanged within the spread of the runs. The median lag is 2 ms worse,
 and all three runs miss the bound of 100 ms, which 4e4d7b94 missed once. Lag follows the snapshot rate in both columns, so the
 cores are at their limit. Which of the changes costs those 2 ms has not been measured.
+
+## With game processes
+
+The same scenario, alternately, before (672a424c) and after (360b9986) each game moved into a process of its own. Each run
+followed `control_bench TICKWIRE 200 600 --waves`, whose waiting time is included.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Time for which the virtual CPUs waited for the host, s | 9.4, 0.7, 0.8 | 14.0, 1.8, 0.8 |
+| View lag at p99.9, ms | 110.6, 99.9, 98.7 | 110.3, 106.3, 103.5 |
+| The same with the failed machine's players, ms | 114.0, 103.8, 102.7 | 112.7, 109.0, 106.3 |
+| Mean snapshot rate, per second | 56.5, 59.7, 59.9 | 55.8, 57.5, 58.6 |
+| Server CPU time per match tick, us | 1,557, 1,380, 1,382 | 1,571, 1,544, 1,469 |
+| 200 nodes: last takeover after a zone loss without the store, ms | 147, 527, 178 | 972, 159, 170 |
+
+The two quiet runs before the change match 4e4d7b94, so the 2 ms above are within the spread between machines. Game processes cost
+6% and 12% of CPU time in the quiet pairs, and 5 to 6 ms of lag, because the full cores then lower the snapshot rate. The
+targets were 5% and 0.5 ms. No run had a violation or an abort.

@@ -37,7 +37,7 @@ download_client_dependencies "$sources"
 cmake -S . -B "$build_directory" -G Ninja --log-level=WARNING --no-warn-unused-cli \
   --toolchain "cmake/toolchains/$platform.cmake" -DTICKWIRE_DEPENDENCY_SOURCES="$sources" \
   -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DCMAKE_COMPILE_WARNING_AS_ERROR=ON >/dev/null
-nice cmake --build "$build_directory"
+cmake --build "$build_directory"
 cmake --install "$build_directory" --strip --prefix "$output_directory" >/dev/null
 for package in "${runtime_packages[@]}"; do
   cp "/usr/share/doc/$package/copyright" "$output_directory/licenses/$package.txt"

@@ -65,6 +65,7 @@ fi
 wait_for_tests
 
 # The remaining tests run in real time and mostly wait. They overlap only if each has spare cores.
+# Builds beside them use SCHED_IDLE, as level loads do, which would otherwise starve.
 is_overlapping=$(($(nproc) >= 24))
 end_to_end_job_count=$((($(nproc) + 7) / 8))
 for preset in "${presets[@]}"; do

@@ -71,7 +71,7 @@ scripts/build.sh hockey >/dev/null
 check_server_without_aes
 check_csharp_binding
 for platform in linux-x86_64 linux-x86_64-libcxx linux-arm64 windows-x86_64; do
-  scripts/build_client.sh $platform >"$work_directory/build.log" 2>&1 ||
+  chrt --idle 0 scripts/build_client.sh $platform >"$work_directory/build.log" 2>&1 ||
     fail "$(cat "$work_directory/build.log")"
   build_example $platform
 done

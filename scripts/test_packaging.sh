@@ -19,7 +19,7 @@ run_quietly() { "$@" >command.log 2>&1 || { cat command.log >&2 && return 1; }; 
 # Configures the project in $1 with the options from $3 on, and builds it in $2.
 build_project() {
   run_quietly cmake -S "$1" -B "$2" "${@:3}"
-  run_quietly nice cmake --build "$2"
+  run_quietly chrt --idle 0 cmake --build "$2"
 }
 
 play_scenario() { run_quietly "$1" scenario run "$source_directory/examples/hockey/failover.toml"; }

@@ -129,7 +129,9 @@ TEST_P(GameProtocolTest, CorruptResponseIsRefusedOrGivesAValidFrame) {
     const int end = round % 4 == 0 ? static_cast<int>(body.size()) : 200;
     corrupt[random.draw_int(0, end - 1)] =
         static_cast<std::byte>(random.draw_int(0, round % 2 == 0 ? 255 : 4));
-    corrupt.resize(corrupt.size() - (round % 100 == 0 ? 1 : 0));
+    if (round % 100 == 0) {
+      corrupt.pop_back();
+    }
     const auto primary = *Match::load(game, checkpoint, traits.to_setup(nullptr));
     Frame frame = request;
     Status status = read_tick_outputs(corrupt, outputs);
