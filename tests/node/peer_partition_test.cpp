@@ -1,5 +1,6 @@
 // Nodes that reach the store, but only some of the other nodes.
 #include "node/voting_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -78,6 +79,49 @@ TEST_F(PeerPartitionTest, MatchWhoseReplicasCannotSendIsNotAborted) {
   set_conditions(get_replicas(), {.egress_kbit_s = 0.001});
   cluster->run_for(30s);
   EXPECT_FALSE(read_record().is_final());
+}
+
+// The primary and one standby still release ticks, while the other three voters abort the match.
+TEST_F(PeerPartitionTest, MinorityGivesNoAnswerOfARunningMatchAfterTheAbort) {
+  start_playing(5);
+  const int node_index = get_node_index(match.primary);
+  set_conditions(get_replicas().first(2), {.is_partitioned_from_peers = true});
+  cluster->run_for(3s);
+  call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(1)}, node_index);
+  cluster->run_for(3s);
+  expect_match_to_play();
+  // Without the store, the minority cannot learn the outcome.
+  set_conditions(get_replicas().first(2),
+                 {.is_partitioned_from_peers = true, .blocks_store = true});
+  ASSERT_TRUE(wait_for_phase(MatchPhase::kAborted, 10s));
+  for (const VoterEndpoint& replica : get_replicas().first(2)) {
+    for (const ControlRequest& request :
+         std::vector<ControlRequest>{GetMatchRequest{"m"}, IssueTokenRequest{"m", "p"},
+                                     SendCommandRequest{"m", make_event_storm_command(1)}}) {
+      EXPECT_EQ(get_error(request, get_node_index(replica)).get_code(), StatusCode::kUnavailable);
+    }
+  }
+}
+
+TEST_F(PeerPartitionTest, MinorityLearnsTheAbortFromTheStore) {
+  start_playing(5);
+  set_conditions(get_replicas().first(2), {.is_partitioned_from_peers = true});
+  ASSERT_TRUE(wait_for_phase(MatchPhase::kAborted, 15s));
+  EXPECT_EQ(request_phase(get_node_index(match.primary)), MatchPhase::kAborted);
+  cluster->run_for(5s);
+  EXPECT_EQ(players.back().get_client().get_disconnect_reason(), DisconnectReason::kMatchAborted);
+}
+
+using PeerPartitionKnownIssueTest = PeerPartitionTest;
+
+// A requested abort does not wait for the timeout of rule L6.
+TEST_F(PeerPartitionKnownIssueTest, MinorityIssuesNoTokenAfterARequestedAbort) {
+  start_playing(5);
+  set_conditions(get_replicas().first(2), {.is_partitioned_from_peers = true});
+  cluster->run_for(500ms);
+  call<AppliedTick>(AbortMatchRequest{"m"}, get_node_index(match.standbys.at(1)));
+  const Status status = get_error(IssueTokenRequest{"m", "p"}, get_node_index(match.primary));
+  expect_known_failure([&] { EXPECT_FALSE(status.is_ok()); });
 }
 
 TEST_F(PeerPartitionTest, MatchThatWaitsForAnIsolatedReplicaIsAborted) {

@@ -414,8 +414,8 @@ void Outbox::fetch_record(Entry& entry) {
           const PublishedRecord record{entry.record.match_id, lookup->match->revision,
                                        lookup->match->record};
           add_record(record);
-          // Only a ballot decides `ended`. A primary that is cut off from its peers learns it here.
-          if (record.config.phase == MatchPhase::kEnded &&
+          // A primary that is cut off from its peers learns the outcome of a ballot here.
+          if (record.is_final() && record.config.abort_cause != AbortCause::kQuorumLost &&
               registry_.get_matches().contains(entry.get_incarnation())) {
             registry_.add_record(record);
           }

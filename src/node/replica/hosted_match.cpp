@@ -278,7 +278,8 @@ void HostedMatch::confirm_record(Callback<bool> callback) {
   const TimePoint progress_time =
       std::min(replica_.get_tick_time(tick), replica_.get_release_time());
   if (replica_.get_role() == ReplicaRole::kPrimary && tick > 0 &&
-      worker_.get_now() - progress_time <= worker_.options.failure_timeout) {
+      worker_.get_now() - progress_time <= worker_.options.failure_timeout &&
+      !replica_.may_be_aborted_remotely(worker_.get_now())) {
     callback(true);
   } else {
     quorum_reads_.start_read(std::move(callback), worker_.get_now());

@@ -22,7 +22,7 @@ class QuorumReads {
   // Passes true to the callbacks of the confirmed reads, and false to those that have failed.
   void finish_reads(TimePoint now) {
     while (!reads_.empty()) {
-      const bool is_confirmed = is_read_confirmed(reads_.front());
+      const bool is_confirmed = is_read_confirmed(reads_.front(), now);
       if (!is_confirmed && now < get_next_deadline() &&
           replica_.get_role() < ReplicaRole::kFinished) {
         return;
@@ -45,9 +45,10 @@ class QuorumReads {
   };
 
   // The release of a tick that ran after the read's start also shows that the match was running.
-  [[nodiscard]] bool is_read_confirmed(const Read& read) const {
+  [[nodiscard]] bool is_read_confirmed(const Read& read, TimePoint now) const {
     return replica_.is_confirmed_since(read.start_time) ||
-           replica_.get_replicated_tick() > read.last_tick;
+           (replica_.get_replicated_tick() > read.last_tick &&
+            !replica_.may_be_aborted_remotely(now));
   }
 
   Replica& replica_;
