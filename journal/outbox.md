@@ -60,9 +60,7 @@ deletion needs no space, so the read can wait for it.
 
 ## Left open
 
-- **A new voter that loses power before its first fsync** has no entry, so a match that loses its quorum meanwhile stays
-  `unresolved`, where 0.4.0 aborted it. Treating a missing entry as an empty one is unsafe: a released voter after a restore, and an
-  old disk, look the same, and a published `ended` could become `aborted`. Listing voters only after their fsync would stop
-  repairs on slow disks. A fix must change which disks prove an end, and the model with it.
+- **A new voter that loses power before its first fsync** had no entry, so its match could stay `unresolved`. [The model](protocol-model.md)
+  has the fix.
 - **A node with an empty data directory** stays in `missing_nodes`, because its real disk may only be unmounted.
 - **A witness that returns after its match was pruned** keeps its entry, and repeats its report, because a running record has no date.

@@ -62,15 +62,15 @@ The test of competing proposers missed three Paxos rules of the first two rows a
 three ballots in one order. `ReplicaConfiguration::is_quorum` has no mutant, because its header is included widely.
 `AnyTwoQuorumsShareAVoter` enumerates it.
 
-## Open: a voter that loses power before its first fsync
+## A voter that loses power before its first fsync
 
-It has no entry, so its match stays `unresolved` (`AbortKnownIssueTest`).
+It has no entry, so its match stayed `unresolved`.
 
 | Option | Verdict |
 | --- | --- |
 | Count a missing entry as an empty report | Unsafe: the mutant `OMIT_O5_ENTRY`. A released voter looks the same. |
 | Only voters that are not new in a record prove its successor, so a new one need not report | Rejected by reasoning. A voter can be listed in several records before its first fsync. And after a swap on two machines only the primary could prove the successor, so its crash would make every later end an abort. |
-| Take voter ids from a sequence per worker, and journal the count of used ids at the start and before a deletion | An id beyond the count, without an entry, has never had a durable one. The model finds no error (5,228,828 states), and the test passes. Not merged. |
+| Take voter ids from a sequence per worker, and journal the count of used ids at the start and before a deletion | An id beyond the count, without an entry, has never had a durable one. The model finds no error (5,228,828 states), and the test passes. Chosen, as rule O7. |
 
 The new ids change every simulated history. One of the eight seeds of
 `ThrottledStandbyGetsNoPrimaryAfterTheThirdMachineHasRestarted` then meets a known issue: at 10% loss, the slow machine is

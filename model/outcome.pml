@@ -1,4 +1,4 @@
-// Rules O1 to O6 of docs/replication.md: the voters' disks, the end, and outcome recovery.
+// Rules O1 to O7 of docs/replication.md: the voters' disks, the end, and outcome recovery.
 //
 // The model allows more than the code does. A decision is one step and needs no quorum, any voter
 // can learn any decided record, and a linked revision reaches all voters at once.
@@ -21,7 +21,9 @@ typedef Voter {
   mtype state = live;
   byte revision;
   byte last_listed_revision;
-  byte disk_revision = NONE  // NONE without an entry.
+  byte disk_revision = NONE;  // NONE without an entry.
+  bool has_id_range = true;   // The disk has the VoterIdRange of the voter's worker.
+  bool is_id_counted          // That range counts the voter's id as used.
 }
 
 Voter voters[VOTER_COUNT];
@@ -92,11 +94,14 @@ inline decide_record(voter_set, phase) {
 #define IS_FROZEN(v) (voters[v].state == restarted || \
                       (voters[v].state == stopped && voters[v].disk_revision == voters[v].revision))
 #endif
-#ifdef OMIT_O5_ENTRY
-#define CAN_REPORT(v) IS_FROZEN(v)
+#if defined(OMIT_O7_UNUSED_ID)
+#define IS_UNWRITTEN(v) false
+#elif defined(OMIT_O7_ID_RANGE)
+#define IS_UNWRITTEN(v) (!voters[v].is_id_counted)
 #else
-#define CAN_REPORT(v) (IS_FROZEN(v) && voters[v].disk_revision != NONE)
+#define IS_UNWRITTEN(v) (voters[v].has_id_range && !voters[v].is_id_counted)
 #endif
+#define CAN_REPORT(v) (IS_FROZEN(v) && (voters[v].disk_revision != NONE || IS_UNWRITTEN(v)))
 #define REPORTS_NO_SUCCESSOR(v, r) (v < VOTER_COUNT && CAN_REPORT(v % VOTER_COUNT) && \
     (voters[v % VOTER_COUNT].disk_revision == NONE || voters[v % VOTER_COUNT].disk_revision <= r))
 #define GET_REPORTERS(r) (listed_voters[r] & (REPORTS_NO_SUCCESSOR(0, r) | REPORTS_NO_SUCCESSOR(1, r) << 1 | \
@@ -154,11 +159,17 @@ active [VOTER_COUNT] proctype run_voter() {
   :: d_step { own.disk_revision != NONE && phases[own.disk_revision] == ended -> publish_outcome(ended) }
   :: d_step { own.state == live && phases[own.revision] == running -> own.state = stopped }
   :: d_step { own.state != restarted ->
-       own.state = restarted; own.revision = 0; own.last_listed_revision = 0 }
+       own.state = restarted; own.revision = 0; own.last_listed_revision = 0;
+       CHECK(reports_possible, CAN_REPORT(_pid)) }
   // The entry is deleted when the store has the outcome, or expires without a record.
   :: d_step { own.disk_revision != NONE && (outcome != running || own.disk_revision == 0) ->
-       own.state = restarted; own.revision = 0; own.last_listed_revision = 0; own.disk_revision = NONE }
+       own.state = restarted; own.revision = 0; own.last_listed_revision = 0; own.disk_revision = NONE;
+#ifndef OMIT_O7_COUNT_BEFORE_DELETION
+       own.is_id_counted = true
+#endif
+     }
+  // Damage drops every earlier journal record, so also each range that does not count the id.
   :: d_step { own.state == restarted && disk_fault_count < DISK_FAULTS ->
-       disk_fault_count++; own.disk_revision = NONE }
+       disk_fault_count++; own.disk_revision = NONE; own.has_id_range = false; own.is_id_counted = false }
   od
 }

@@ -1,6 +1,5 @@
 // What clients and the backend learn about an aborted match.
 #include "node/result_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -81,9 +80,8 @@ TEST_F(AbortFrameTest, RequestAbortsAMatchThatHasNoMachineForAStandby) {
   }
 }
 
-using AbortKnownIssueTest = ResultTest;
-
-TEST_F(AbortKnownIssueTest, MissingNodesNamesNoRunningNodeThatHasLostItsSeed) {
+// The spare loses power before the first fsync of its voter's entry.
+TEST_F(AbortFrameTest, MissingNodesNamesNoRunningNodeThatHasLostItsSeed) {
   play_match({.cluster = {.node_count = 4}});
   SimulatedNode& spare = cluster->get_node(find_uninvolved_node(match));
   spare.set_conditions({.fsync_delay = 5s});
@@ -102,9 +100,8 @@ TEST_F(AbortKnownIssueTest, MissingNodesNamesNoRunningNodeThatHasLostItsSeed) {
   EXPECT_EQ(read_page(live_events.size(), 0).events.at(0).event, live_events.back());
   const auto result = call<MatchResult>(GetResultRequest{"m"});
   EXPECT_EQ(result.missing_event_count, 0U);
-  // The spare's voter entry never reached its disk, so its node cannot report for it.
-  expect_known_failure([&] { EXPECT_EQ(result.phase, MatchPhase::kAborted); });
-  expect_known_failure([&] { EXPECT_THAT(result.missing_nodes, testing::IsEmpty()); });
+  EXPECT_EQ(result.phase, MatchPhase::kAborted);
+  EXPECT_THAT(result.missing_nodes, testing::IsEmpty());
 }
 
 }  // namespace

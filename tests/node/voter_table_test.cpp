@@ -186,9 +186,17 @@ TEST_F(VoterTableTest, RecoveredEntryLinksOnlyRevisionsThatListedItsVoter) {
   EXPECT_EQ(announced_link, 3U);
 }
 
-TEST_F(VoterTableTest, VoterWithoutAnEntryHasNoReport) {
-  start_table();
-  EXPECT_EQ(start_call(ReportVoterRequest{1})->value(), std::nullopt);
+TEST_F(VoterTableTest, VoterWithoutAnEntryHasAReportOnlyIfItsIdIsUnused) {
+  VoterIdRange range{.key = 7};
+  PublishedRecord record = make_record(1);
+  record.config.primary.id = range.allocate_id();
+  start_table({{range.key, encode_voter_id_range(range)}});
+  record.config.witnesses.at(0).id = range.allocate_id();
+  for (const VoterEndpoint& voter : record.config.list_voters()) {
+    start_call(DescribeVoterRequest{voter.id, record});
+    EXPECT_EQ(start_call(ReportVoterRequest{voter.id})->value().has_value(),
+              voter != record.config.primary);
+  }
 }
 
 TEST_F(VoterTableTest, RecoveryAbortsWithAllReports) {

@@ -1,3 +1,4 @@
+#include "node/voting/voter_id_range.h"
 #include "node/voting/witness_placer.h"
 #include "node/voting_fixture.h"
 
@@ -22,7 +23,10 @@ class WitnessTest : public VotingTest {
     std::size_t count = 0;
     for (int index = 0; index < cluster->get_node_count(); ++index) {
       const FileSystem& disk = cluster->get_node(index).get_disk();
-      count += VoterEntries::read_entries(disk, *list_segments(disk)).get_entries().size();
+      const VoterEntries journal = VoterEntries::read_entries(disk, *list_segments(disk));
+      for (const auto& [id, entry] : journal.get_entries()) {
+        count += decode_voter_id_range(entry) ? 0 : 1;
+      }
     }
     return count;
   }

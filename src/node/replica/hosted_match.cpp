@@ -29,7 +29,7 @@ MatchSpec make_spec(const ReplicaDescription& replica, ReplicaId id) {
 
 HostedMatch::HostedMatch(const ReplicaServices& services, const ReplicaDescription& description)
     : services_(services),
-      id_(worker_.io.get_entropy().draw_id()),
+      id_(services.voters.allocate_id()),
       spec_(make_spec(description, id_)),
       seeder_machine_(description.primary_machine),
       voter_(services.voters.create_voter(spec_.match_id, spec_.identity.incarnation, id_)),

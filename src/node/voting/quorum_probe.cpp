@@ -27,34 +27,35 @@ bool has_quorum(const QuorumProbe& probe, const auto& is_counted) {
 }
 
 // Asks a later run of the voter's node, whose workers may have other addresses.
-void probe_restarted_node(ServiceContext& context, const NodeRecord& node, const ProbedVoter& voter,
+void probe_restarted_node(ServiceContext& context, const NodeRecord& node,
+                          const PublishedRecord& record, const ProbedVoter& voter,
                           const Callback<VoterReply>& respond) {
   const VoterReply fallback = voter.is_proven_gone ? VoterReply(voter) : std::nullopt;
-  context.rpc.call(resolve_control_plane(context, node), FindVoterRequest{voter.endpoint.id},
-                   {kVoterCallTimeout},
-                   [&context, voter, fallback, respond](const Result<std::optional<Peer>>& worker) {
-                     if (!worker.is_ok() || !*worker) {
-                       respond(fallback);
-                       return;
-                     }
-                     VoterEndpoint endpoint = voter.endpoint;
-                     endpoint.worker.id = (*worker)->id;
-                     endpoint.worker.peer_address = (*worker)->address;
-                     context.rpc.call(
-                         endpoint.worker, DescribeVoterRequest{endpoint.id, {}},
+  context.rpc.call(
+      resolve_control_plane(context, node), FindVoterRequest{voter.endpoint.id},
+      {kVoterCallTimeout},
+      [&context, record, voter, fallback, respond](const Result<std::optional<Peer>>& worker) {
+        if (!worker.is_ok() || !*worker) {
+          respond(fallback);
+          return;
+        }
+        VoterEndpoint endpoint = voter.endpoint;
+        endpoint.worker.id = (*worker)->id;
+        endpoint.worker.peer_address = (*worker)->address;
+        context.rpc.call(endpoint.worker, DescribeVoterRequest{endpoint.id, record},
                          {kVoterCallTimeout}, [=](const Result<VoterDescription>& description) {
                            respond(description.is_ok()
                                        ? ProbedVoter{endpoint, *description, voter.is_proven_gone}
                                        : fallback);
                          });
-                   });
+      });
 }
 
 void probe_voter(ServiceContext& context, const PublishedRecord& record, const VoterEndpoint& voter,
                  const Callback<VoterReply>& respond) {
   context.rpc.call(
-      voter.worker, DescribeVoterRequest{voter.id, {record.config, record.revision}},
-      {kVoterCallTimeout}, [&context, voter, respond](const Result<VoterDescription>& description) {
+      voter.worker, DescribeVoterRequest{voter.id, record}, {kVoterCallTimeout},
+      [&context, record, voter, respond](const Result<VoterDescription>& description) {
         if (description.is_ok()) {
           respond(ProbedVoter{voter, *description, description->state != VoterState::kLive});
           return;
@@ -62,7 +63,7 @@ void probe_voter(ServiceContext& context, const PublishedRecord& record, const V
         const bool is_proven_gone = context.link.is_proven_gone(voter.worker);
         const NodeRecord* const node = context.nodes->find_node(voter.worker.node);
         if (node != nullptr && (is_proven_gone || !node->has_worker(voter.worker.id))) {
-          probe_restarted_node(context, *node, {voter, {}, is_proven_gone}, respond);
+          probe_restarted_node(context, *node, record, {voter, {}, is_proven_gone}, respond);
         } else {
           respond(std::nullopt);
         }

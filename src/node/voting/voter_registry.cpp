@@ -6,7 +6,7 @@ VoterRegistry::VoterRegistry(ServiceContext& context) : context_(context) {
   context_.messages.subscribe<VoterUpdate>(
       [this](const VoterUpdate& update) { handle_update(update); });
   context_.messages.subscribe<VotersLoaded>(
-      [this](const VotersLoaded& /*message*/) { is_loaded_ = true; });
+      [this](const VotersLoaded& message) { loaded_voters_ = message; });
   context_.rpc.serve<FindMatchRequest>([this](const auto& request, const auto& respond) {
     const FindMatchResponse match = find_match(request);
     respond(!match && request.incarnation && find_released_match_
@@ -14,7 +14,10 @@ VoterRegistry::VoterRegistry(ServiceContext& context) : context_(context) {
                 : match);
   });
   context_.rpc.serve<FindVoterRequest>([this](const auto& request, const auto& respond) {
-    const Peer* const worker = find_voter_worker(request.voter_id);
+    const Peer* worker = find_voter_worker(request.voter_id);
+    if (loaded_voters_ && is_unused_id(loaded_voters_->id_ranges, request.voter_id)) {
+      worker = &loaded_voters_->worker;
+    }
     respond(worker == nullptr ? std::nullopt : std::optional(*worker));
   });
 }

@@ -26,7 +26,7 @@ class VoterRegistry {
   explicit VoterRegistry(ServiceContext& context);
 
   // False until the voters of earlier runs are known.
-  [[nodiscard]] bool is_loaded() const { return is_loaded_; }
+  [[nodiscard]] bool is_loaded() const { return loaded_voters_.has_value(); }
   [[nodiscard]] const std::map<Incarnation, LocalMatch>& get_matches() const { return matches_; }
   // Calls `listener` whenever a match is added or changes.
   void add_listener(Callback<const LocalMatch&> listener);
@@ -49,7 +49,7 @@ class VoterRegistry {
   void update_match(const VoterUpdate& update);
 
   ServiceContext& context_;
-  bool is_loaded_ = false;
+  std::optional<VotersLoaded> loaded_voters_;
   std::map<Incarnation, LocalMatch> matches_;
   std::set<std::pair<std::string, Incarnation>> match_ids_;  // Of `matches_`.
   std::map<VoterId, Peer> voter_workers_;

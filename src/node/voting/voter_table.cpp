@@ -17,7 +17,8 @@ constexpr Duration kReleasedVoterLifetime = 10s;
 constexpr Duration kEmptyEntryLifetime = 24h;
 // A primary queries its witnesses more often. One that it does not query may have been removed.
 constexpr Duration kMaxReferralAge = 1s;
-constexpr std::size_t kMaxWaitingReportCount = 16;  // Per voter, while the disk is stalled.
+constexpr std::uint64_t kMaxIdRangeRestartCount = 16;  // An older range is deleted.
+constexpr std::size_t kMaxWaitingReportCount = 16;     // Per voter, while the disk is stalled.
 
 WorkerEndpoint to_endpoint(const Peer& peer) {
   WorkerEndpoint endpoint;
@@ -45,16 +46,33 @@ VoterTable::VoterTable(WorkerContext& context) : context_(context) {
       }
     }
   });
-  if (context_.options.worker_index == 0) {
-    context_.scheduler.run_after({}, [this] { recover_entries(); });
-  }
+  context_.scheduler.run_after({}, [this] {
+    write_id_range(id_range_);
+    if (context_.options.worker_index == 0) {
+      recover_entries();
+    }
+  });
+}
+
+void VoterTable::write_id_range(const VoterIdRange& range) {
+  const Bytes entry =
+      range.restart_count <= kMaxIdRangeRestartCount ? encode_voter_id_range(range) : Bytes();
+  context_.append_journal_record(serialize(JournalRecord{range.key, VoterEntryRecord{entry}}),
+                                 /*is_urgent=*/true);
 }
 
 // The earlier run may not have synced what this one has read. So each entry is written again, and
 // an `ended` record is published only once that write is durable.
 void VoterTable::recover_entries() {
-  for (const auto& [id, bytes] : std::exchange(context_.options.recovered_voter_entries, {})) {
-    if (const Result<PublishedRecord> record = decode_voter_entry(bytes); record.is_ok()) {
+  const auto recovered_entries = std::exchange(context_.options.recovered_voter_entries, {});
+  for (const auto& [id, bytes] : recovered_entries) {
+    if (std::optional<VoterIdRange> range = decode_voter_id_range(bytes)) {
+      for (const auto& [voter_id, entry] : recovered_entries) {
+        range->mark_used(voter_id);
+      }
+      ++range->restart_count;
+      write_id_range(earlier_id_ranges_.emplace_back(*range));
+    } else if (const Result<PublishedRecord> record = decode_voter_entry(bytes); record.is_ok()) {
       Entry& entry = add_entry(record->match_id, record->config.incarnation, id);
       entry.announcement_end_time = context_.get_now() + kDismissalTimeout;
       write_entry(id, *record);
@@ -63,7 +81,16 @@ void VoterTable::recover_entries() {
       }
     }
   }
-  context_.messages.send_to_control_plane(VotersLoaded{});
+  context_.messages.send_to_control_plane(
+      VotersLoaded{to_peer(context_.options.endpoint), earlier_id_ranges_});
+}
+
+// Rule O7. The entry is not written, so that the voter's disk never proves a link.
+void VoterTable::recover_unwritten_entry(VoterId id, const PublishedRecord& record) {
+  if (!entries_.contains(id) && record.config.find_voter(id) != nullptr &&
+      is_unused_id(earlier_id_ranges_, id)) {
+    publish_entry(id, add_entry(record.match_id, record.config.incarnation, id), &record);
+  }
 }
 
 // Rule O2: the voter may have stopped before it could tell anyone that `record` is on its disk.
@@ -114,7 +141,7 @@ VoterId VoterTable::create_witness(const CreateWitnessRequest& request) {
   if (!accepts_witnesses()) {
     return 0;
   }
-  const VoterId id = context_.io.get_entropy().draw_id();
+  const VoterId id = allocate_id();
   const std::shared_ptr<Voter> voter =
       create_voter(request.match_id, request.record.config.incarnation, id);
   voter->adopt_record(request.record, context_.get_now());
@@ -210,6 +237,7 @@ void VoterTable::send_update(VoterId id, const Entry& entry, bool is_deleted) {
 }
 
 VoterDescription VoterTable::describe_voter(const DescribeVoterRequest& request) {
+  recover_unwritten_entry(request.voter_id, request.record);
   if (!entries_.contains(request.voter_id)) {
     return {};
   }
@@ -217,7 +245,8 @@ VoterDescription VoterTable::describe_voter(const DescribeVoterRequest& request)
   if (!entry.voter || entry.voter->is_stopped()) {
     return {.state = VoterState::kStopped, .record = entry.published};
   }
-  entry.voter->adopt_published_record(request.record, context_.get_now());
+  entry.voter->adopt_published_record({request.record.config, request.record.revision},
+                                      context_.get_now());
   const VoterStatus status = entry.voter->get_status(context_.get_now());
   return {.state = VoterState::kLive,
           .record = entry.published,
@@ -299,6 +328,9 @@ void VoterTable::sweep_entries() {
     }
     if (is_expired && entry.voter.use_count() <= 1 && entry.report_callbacks.empty()) {
       send_update(id, entry, /*is_deleted=*/true);
+      if (std::exchange(written_id_count_, id_range_.used_count) != id_range_.used_count) {
+        write_id_range(id_range_);
+      }
       context_.append_journal_record(serialize(JournalRecord{id, VoterEntryRecord{}}),
                                      /*is_urgent=*/false);
       ids_by_incarnation_.erase({entry.published.config.incarnation, id});

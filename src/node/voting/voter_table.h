@@ -5,6 +5,7 @@
 #include <set>
 
 #include "node/services/worker_context.h"
+#include "node/voting/voter_id_range.h"
 #include "node/voting/voting_messages.h"
 #include "replication/consensus/voter.h"
 
@@ -17,6 +18,8 @@ class VoterTable final : private VoterHost {
   // Serves the calls of voting_messages.h that go to a worker.
   explicit VoterTable(WorkerContext& context);
 
+  // Returns the id for the next call of create_voter, which must follow at once.
+  [[nodiscard]] VoterId allocate_id() { return id_range_.allocate_id(); }
   // Creates the voter of the new replica `id`. Hold the pointer for as long as the Replica exists.
   std::shared_ptr<Voter> create_voter(const std::string& match_id, Incarnation incarnation,
                                       VoterId id);
@@ -55,7 +58,9 @@ class VoterTable final : private VoterHost {
   void send_voter_message(const WorkerEndpoint& destination, const VoterMessage& message) override;
   void store_record(const Voter& voter) override;
 
+  void write_id_range(const VoterIdRange& range);
   void recover_entries();
+  void recover_unwritten_entry(VoterId id, const PublishedRecord& record);
   void announce_recovered_link(VoterId id, const PublishedRecord& record);
   Entry& add_entry(const std::string& match_id, Incarnation incarnation, VoterId id);
   void write_entry(VoterId id, PublishedRecord record);
@@ -72,6 +77,9 @@ class VoterTable final : private VoterHost {
   void sweep_entries();
 
   WorkerContext& context_;
+  VoterIdRange id_range_{.key = context_.io.get_entropy().draw_id()};
+  std::uint64_t written_id_count_ = 0;           // The `used_count` of `id_range_` in the journal.
+  std::vector<VoterIdRange> earlier_id_ranges_;  // Only on worker 0.
   std::map<VoterId, Entry> entries_;
   std::set<std::pair<Incarnation, VoterId>> ids_by_incarnation_;
   std::deque<PendingWrite> pending_writes_;

@@ -4,6 +4,7 @@
 
 #include "node/services/peer_messages.h"
 #include "node/voting/published_record.h"
+#include "node/voting/voter_id_range.h"
 
 namespace tickwire {
 
@@ -36,13 +37,14 @@ struct VoterDescription {
   TICKWIRE_FIELDS(state, record, has_replica, may_have_later_record, has_recent_release)
 };
 
-// To a worker. A live voter first adopts `record`.
+// To a worker. A live voter first adopts `record`, and one that rule O7 covers gets it as its
+// entry.
 struct DescribeVoterRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kDescribeVoter;
   using Response = VoterDescription;
 
   VoterId voter_id = 0;
-  MatchRecord record;
+  PublishedRecord record;
   TICKWIRE_FIELDS(voter_id, record)
 };
 
@@ -56,7 +58,8 @@ struct ReportVoterRequest {
   TICKWIRE_FIELDS(voter_id)
 };
 
-// To a control plane. The response is the worker that has the voter or its journal entry.
+// To a control plane. The response is the worker that has the voter or its journal entry, or
+// that can report for it under rule O7.
 struct FindVoterRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kFindVoter;
   using Response = std::optional<Peer>;
@@ -97,7 +100,10 @@ struct VoterUpdate {
 };
 
 // From worker 0 to its control plane, after the updates for the voters of earlier runs.
-struct VotersLoaded {};
+struct VotersLoaded {
+  Peer worker{};
+  std::vector<VoterIdRange> id_ranges;
+};
 
 // From a control plane to its workers, whose voters may have missed their removal or the end.
 struct AdoptRecord {
