@@ -126,3 +126,14 @@ cores. Each held in one further run without it.
   `operator/upgrade_*`, the two `operator/alert_*`, and `review`. The random run with a full store has the alarm's trigger.
 - `history/false_input_ack_on_drain`, although `clients/input_wrap_drain` has its trigger, and the two `longrun` cases that need QEMU.
 - The cases' controls, except for findings 1, 5 and 11.
+
+## Later fixes
+
+These have simulator or unit tests. Their cases on real processes have not been repeated, unless a line says so.
+
+- **`running` after `aborted`.** A primary whose silent voters have been a quorum for 5 s answers backend requests with
+  `unavailable`, and a decided abort in the store reaches its voters. An abort that the backend requests within those 5 s remains
+  a known issue.
+- **The export during a trim.** The scan read a new segment's header before the writer had written it, and its records afterwards.
+  It now reads that header again.
+- **The blocking destructor** is removed, and the lost closing messages are a known issue again.
