@@ -84,8 +84,8 @@ class Resolution : public std::enable_shared_from_this<Resolution> {
                               key_.match_id, key_.incarnation ? " with this incarnation" : "")});
     } else if (!located_) {
       query_voters();
-    } else if (located_->state == MatchState::kRunning || store_status_ ||
-               (located_->state != MatchState::kUnknown && is_row_overdue_)) {
+    } else if (located_->state == LocatedState::kRunning || store_status_ ||
+               (located_->state != LocatedState::kUnknown && is_row_overdue_)) {
       pass_result(describe_located_match());
     } else {
       read_row();
@@ -108,14 +108,14 @@ class Resolution : public std::enable_shared_from_this<Resolution> {
     if (!located_) {
       return !cached && is_creation_;
     }
-    return located_->state == MatchState::kFinished
+    return located_->state == LocatedState::kFinished
                ? located_->record.config.end_time < lookup_->prune_watermark
-               : located_->state != MatchState::kRunning;
+               : located_->state != LocatedState::kRunning;
   }
 
   [[nodiscard]] ResolvedMatch describe_located_match() const {
     const StoredMatch* const row = find_row();
-    if (located_->state == MatchState::kUnknown) {
+    if (located_->state == LocatedState::kUnknown) {
       return row != nullptr && row->is_unresolved
                  ? ResolvedMatch{.state = State::kUnresolved, .record = row->record}
                  : ResolvedMatch{.error =
@@ -127,9 +127,9 @@ class Resolution : public std::enable_shared_from_this<Resolution> {
                         .record = located_->record.config,
                         .is_current = located_->is_current,
                         .reachable_voters = located_->reachable_voters};
-    if (located_->state == MatchState::kFinished) {
+    if (located_->state == LocatedState::kFinished) {
       match.state = State::kFinished;
-    } else if (located_->state == MatchState::kUnresolved) {
+    } else if (located_->state == LocatedState::kUnresolved) {
       match.state = State::kUnresolved;
     }
     return match;

@@ -98,8 +98,8 @@ void MatchLocator::cache_record(const PublishedRecord& record) {
 void MatchLocator::advance_lookup(const LookupPointer& lookup) {
   if (std::exchange(lookup->has_new_record, false)) {
     lookup->queries_voters ? query_voters(lookup) : lookup->callback(lookup->match);
-  } else if (lookup->match.state == MatchState::kUnreachable && lookup->is_marked_unresolved) {
-    lookup->match.state = MatchState::kUnresolved;
+  } else if (lookup->match.state == LocatedState::kUnreachable && lookup->is_marked_unresolved) {
+    lookup->match.state = LocatedState::kUnresolved;
     lookup->callback(lookup->match);
   } else if (lookup->next_source == HintSource::kStore) {
     read_row(lookup);
@@ -113,18 +113,18 @@ void MatchLocator::advance_lookup(const LookupPointer& lookup) {
 void MatchLocator::query_voters(const LookupPointer& lookup) {
   probe_quorum(context_, lookup->match.record, [this, lookup](const QuorumProbe& probe) {
     LocatedMatch& match = lookup->match;
-    match = {MatchState::kUnreachable, probe.record, probe.is_current()};
+    match = {LocatedState::kUnreachable, probe.record, probe.is_current()};
     for (const ProbedVoter& voter : probe.voters) {
       if (voter.description.state != VoterState::kUnknown) {
         match.reachable_voters.push_back(to_peer(voter.endpoint.worker));
       }
     }
     if (!probe.is_stalled()) {
-      match.state = probe.record.is_final() ? MatchState::kFinished : MatchState::kRunning;
+      match.state = probe.record.is_final() ? LocatedState::kFinished : LocatedState::kRunning;
     }
     // A voter that has missed its removal reports an old record and a recent release.
     if (probe.record.is_final() ||
-        (match.state == MatchState::kRunning && probe.has_live_quorum())) {
+        (match.state == LocatedState::kRunning && probe.has_live_quorum())) {
       lookup->next_source = HintSource::kNone;
     }
     // An incarnation that the caller has named need not own the id.
@@ -149,7 +149,7 @@ void MatchLocator::read_row(const LookupPointer& lookup) {
         }
         advance_lookup(lookup);
       },
-      lookup->match.state == MatchState::kUnreachable ? kStateReadTimeout : kHintReadTimeout);
+      lookup->match.state == LocatedState::kUnreachable ? kStateReadTimeout : kHintReadTimeout);
 }
 
 void MatchLocator::search_nodes(const LookupPointer& lookup) {

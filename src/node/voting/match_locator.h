@@ -7,7 +7,7 @@
 
 namespace tickwire {
 
-enum class MatchState : std::uint8_t {
+enum class LocatedState : std::uint8_t {
   kUnknown,      // No record was found. Only the store can tell that the match does not exist.
   kRunning,      // Its voters can decide a record, or it has recently released ticks.
   kFinished,     // The record is final.
@@ -16,7 +16,7 @@ enum class MatchState : std::uint8_t {
 };
 
 struct LocatedMatch {
-  MatchState state = MatchState::kUnknown;
+  LocatedState state = LocatedState::kUnknown;
   PublishedRecord record;  // The newest that was found.
   // For kRunning: a quorum has confirmed that no later record was decided before the lookup.
   // Otherwise the match may have finished.
