@@ -18,9 +18,11 @@ if(NOT TICKWIRE_DEPENDENCY_SOURCES)
   tickwire_install_component(client common world snapshot transport client)
 endif()
 if(TICKWIRE_BUILD_SERVER)
-  tickwire_install_component(node match journal replication node runtime cli)
+  tickwire_install_component(node match journal replication store node runtime migration cli)
   tickwire_install_component(server test_support local_cluster scenario development_cli)
-  install(DIRECTORY deploy scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/tickwire)
+  tickwire_install_component(c_server c_server)
+  install(DIRECTORY deploy scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/tickwire
+    USE_SOURCE_PERMISSIONS)
 endif()
 if(TICKWIRE_BUILD_ARENA)
   install(TARGETS tickwire)
@@ -38,7 +40,7 @@ install(CODE "
   set(data_directory [[${CMAKE_INSTALL_DATADIR}/tickwire]])
   set(include_directory [[${CMAKE_INSTALL_INCLUDEDIR}]])
   include([[${CMAKE_CURRENT_LIST_DIR}/install_manual.cmake]])")
-install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/tickwire PATTERN build EXCLUDE)
+install(DIRECTORY bindings examples DESTINATION ${CMAKE_INSTALL_DATADIR}/tickwire PATTERN build EXCLUDE)
 
 # A release that breaks the source of a game needs a new major version.
 write_basic_package_version_file(tickwireConfigVersion.cmake COMPATIBILITY SameMajorVersion)
@@ -50,9 +52,9 @@ set(development_packages libfmt-dev libhwy-dev libisal-dev libssl-dev libxxhash-
 if(TICKWIRE_BUILD_SERVER)
   list(APPEND development_packages libcivetweb-dev libcli11-dev libcurl4-openssl-dev
     libmicrohttpd-dev libspdlog-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev
-    libbpf-dev libmnl-dev libxdp-dev pkg-config prometheus-cpp-dev zlib1g-dev)
-  # `scenario run` and `cluster up` start their own etcd. A node needs none on its machine.
-  set(CPACK_DEBIAN_PACKAGE_SUGGESTS etcd-server)
+    libbpf-dev libmnl-dev libpq-dev libsqlite3-dev libxdp-dev pkg-config prometheus-cpp-dev zlib1g-dev)
+  # `scenario run` starts its own PostgreSQL. A node needs none on its machine.
+  set(CPACK_DEBIAN_PACKAGE_SUGGESTS postgresql)
 endif()
 if(TICKWIRE_USE_IPSEC_MB)
   list(APPEND development_packages libipsec-mb-dev)

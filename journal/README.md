@@ -37,6 +37,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 ## Replication and storage
 
 - [Replication design](replication-design.md)
+- [The model of the protocol, and mutation tests](protocol-model.md)
 - [One standby or two](standby-count.md)
 - [Does the second standby need to simulate?](passive-standby.md)
 - [The failure timeout](failure-detection.md)
@@ -47,6 +48,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Keeping finished matches](archive.md)
 - [How does a standby follow a game that is not deterministic?](state-frames.md)
 - [What replication costs beyond a standalone node](replication-cost.md)
+- [Where does the game's code run?](game-processes.md)
 - [Game::restore off the worker's thread](restore-thread.md)
 - [How does the frame stream carry 64 KiB per tick?](large-frames.md)
 - [What a game learns about its match: id, round trips, log, primary](game-context.md)
@@ -58,6 +60,22 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Writes that race with a deleted record](deleted-records.md)
 - [Whose store is it?](store-identity.md)
 - [A journal that is deleted under a running node](deleted-journals.md)
+
+## Consensus per match and the store
+
+- [Abort frames, command ids and kicks](abort-frames-and-backend-requests.md)
+- [Ballots on slow and lossy links](ballots-on-slow-links.md)
+- [The cost of per-match consensus at peak](control-plane-cost.md)
+- [Drains and damaged outbox files](drain-and-damaged-files.md)
+- [Event pages of a running match over a slow link](event-pages.md)
+- [Verifying a generated match id](generated-match-ids.md)
+- [The node directory, and placement by reported load](node-directory.md)
+- [The outbox: one loop from a replica's file to the store](outbox.md)
+- [Outcome recovery and the phase `unresolved`](outcome-recovery.md)
+- [Per-match consensus](per-match-consensus.md)
+- [One SQL store, and the import of old clusters](sql-store.md)
+- [The sweep of per-match consensus](sweep-0.5.md)
+- [The lists of deleted and ported tests, and their review](test-changes/review.md)
 
 ## Nodes and the fleet
 
@@ -93,9 +111,11 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Creations that lengthen their own queue](creation-queue.md)
 - [Naming the cause, and staying reachable](unready-nodes.md)
 - [Version 0.3 on real machines](real-machines-0.3.md)
+- [A server API for engines](server-c-api.md)
 
 ## Testing and packaging
 
+- [The duration of the tests](test-duration.md)
 - [The simulator and the sweep](simulator.md)
 - [The time and memory of the fleet simulation](fleet-simulation.md)
 - [The checker](checker.md)
@@ -206,7 +226,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A drain ended with status 142 if nothing read the log](bug-blocked-log-at-exit.md)
 - [`doctor` passed with files that the node could not read](bug-doctor-as-root.md)
 - [Open: a burst of creations delays running matches](bug-creation-burst.md)
-- [Open: floods without a credential](bug-floods.md)
+- [Floods without a credential](bug-floods.md)
 - [A client froze after a change of its address or IP family](bug-client-frozen-after-path-change.md)
 - [A player who had left, or was refused, kept a seat](bug-seat-of-absent-player.md)
 - [Spectators could not send commands](bug-spectator-command.md)
@@ -332,7 +352,11 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A gap in the snapshots was forgotten when the rate limit fell to 20](bug-gap-before-minimum-rate.md)
 - [Obsolete writes can commit after a restore of etcd](bug-stale-write-after-restore.md)
 - [A match depends on its last other machine even if that is throttled](bug-throttled-last-peer.md)
-- [Late replication can take clients of an unloaded worker below 20 snapshots per second](bug-late-replication-at-full-rate.md)
+- [Late replication took clients of an unloaded worker below 20 snapshots per second](bug-late-replication-at-full-rate.md)
+- [A client whose clock ran 2.5% fast stopped interpolating](bug-client-clock-rate.md)
+- [An event that was lost in an outage waited for the next tick](bug-event-after-outage.md)
+- [A destroyed `UdpClient` kept its seat after one burst of loss](bug-closing-in-an-outage.md)
+- [Open: views stall on a lossy link that barely carries the world's changes](bug-marginal-link.md)
 - [A partitioned zone that reached etcd took matches from healthy replicas](bug-partitioned-zone-with-etcd.md)
 - [Some nodes did not ask the workers from before a loss of keys](bug-forgotten-retained-workers.md)
 - [A drain never ended while its target kept restarting](bug-drain-with-restarting-target.md)

@@ -11,6 +11,8 @@ function(tickwire_add_tests directory)
   endif()
   tickwire_add_internal_executable(${directory}_test SOURCES ${sources}
     LIBRARIES ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
+  # Test bodies are long and run once, so further optimization costs more time than it saves.
+  target_compile_options(${directory}_test PRIVATE -O1)
   target_compile_definitions(${directory}_test PRIVATE
     TICKWIRE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
     TICKWIRE_BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
@@ -41,22 +43,34 @@ tickwire_add_tests(c_api tickwire_c tickwire_client tickwire_node tickwire_test_
 tickwire_add_tests(match tickwire_test_support ${allocation_wrappers})
 tickwire_add_tests(journal tickwire_test_support)
 tickwire_add_tests(replication tickwire_replication ${allocation_wrappers})
+tickwire_add_tests(store tickwire_local_cluster)
+tickwire_add_tests(migration tickwire_migration tickwire_local_cluster tickwire_test_support)
 tickwire_add_tests(sessions tickwire_node tickwire_test_support tickwire_client)
 tickwire_add_tests(node tickwire_scenario)
-tickwire_add_tests(runtime tickwire_local_cluster tickwire_test_support)
+tickwire_add_tests(runtime tickwire_local_cluster tickwire_test_support tickwire_client)
 tickwire_add_tests(scenario tickwire_scenario)
 tickwire_add_tests(arena arena_game tickwire_scenario)
 tickwire_add_tests(box2d_shooter box2d_shooter_game tickwire_scenario)
 tickwire_add_tests(simulation arena_game tickwire_scenario)
 # These start real processes, so scripts/test.sh runs them apart from the others.
 tickwire_add_tests(end_to_end arena_game box2d_shooter_game tickwire::server)
-add_dependencies(end_to_end_test tickwire box2d_shooter)
+add_dependencies(end_to_end_test tickwire box2d_shooter coins_server probe_engine)
+tickwire_add_internal_executable(probe_engine SOURCES end_to_end/probe_engine/main.cpp
+  LIBRARIES tickwire::c_server fmt::fmt)
+target_compile_features(probe_engine PRIVATE cxx_std_20)
+configure_file(end_to_end/probe_engine/game.toml ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/probe.toml
+  COPYONLY)
 foreach(number 1 2)
   tickwire_add_internal_executable(test_server_${number} SOURCES end_to_end/test_server/main.cpp
     LIBRARIES tickwire::server)
   target_compile_definitions(test_server_${number} PRIVATE TEST_SERVER_BUILD="test-${number}")
   add_dependencies(end_to_end_test test_server_${number})
 endforeach()
+# An engine's runtime cannot load a library that was built with a sanitizer.
+if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  tickwire_add_tests(end_to_end_engines tickwire::server)
+  add_dependencies(end_to_end_engines_test tickwire tickwire_godot_client tickwire_godot_server)
+endif()
 
 if(TICKWIRE_BUILD_FUZZERS)
   file(GLOB fuzz_sources CONFIGURE_DEPENDS fuzz/*_fuzzer.cpp)

@@ -24,6 +24,7 @@ namespace tickwire {
 // encoded change of the World. Exceeding either ends the match with an error.
 inline constexpr std::size_t kMaxSavedStateBytes = std::size_t{1} << 20;
 inline constexpr std::size_t kMaxWorldDeltaBytes = std::size_t{1} << 20;
+inline constexpr std::size_t kMaxCommandReplyBytes = 4096;
 inline constexpr std::size_t kMaxLogMessageBytes = 1024;
 inline constexpr int kMaxLogMessagesPerSecond = 10;  // Per match, after an initial burst.
 
@@ -66,7 +67,11 @@ class TickContext {
   [[nodiscard]] virtual std::optional<float> rewind(ViewTime time, ObjectId id,
                                                     FloatField field) const = 0;
 
-  // Removes a player or spectator at the end of this tick.
+  // Sets the backend's reply to the command that Game::handle_backend_command is handling, and does
+  // nothing in any other call. Exceeding kMaxCommandReplyBytes ends the match with an error.
+  virtual void set_command_reply(std::string_view /*reply*/) {}
+
+  // Removes a player or spectator at the end of this tick, and invalidates its existing tokens.
   virtual void kick(PlayerIndex player) = 0;
   // Ends the match with this tick. The backend fetches `result`, of at most kMaxResultBytes.
   virtual void finish(std::string result) = 0;
@@ -83,13 +88,13 @@ enum class LeaveReason : std::uint8_t {
   kQuit,
   kTimedOut,  // The grace period after a disconnect has passed.
   kKicked,
-  kCrashedGame,  // The player's input crashed an earlier primary.
+  kCrashedGame,  // The player's input has crashed the game.
 };
 
 // One match. The primary runs it, and the standbys receive the World and the output of `save` after
 // every tick, so the game need not be deterministic. Within a tick the order is: seat changes,
-// backend commands, each player's inputs and commands, then `step`. An exception ends this match
-// only.
+// backend commands, each player's inputs and commands, then `step`. On a node, each instance has a
+// process of its own, so an exception, a crash or an endless loop affects this match only.
 class Game {
  public:
   virtual ~Game() = default;
@@ -111,6 +116,7 @@ class Game {
   // `command` comes from an untrusted client, in order with its inputs.
   virtual void handle_player_command(TickContext& /*context*/, PlayerIndex /*player*/,
                                      ByteSpan /*command*/) {}
+  // Called once per `command_id`. Answer with `context.set_command_reply`.
   virtual void handle_backend_command(TickContext& /*context*/, std::string_view /*command*/) {}
   // The backend has ended the match with this tick. Called after `step`, unless the game has
   // already called `context.finish`. Call that here to supply a result.
@@ -122,7 +128,7 @@ class Game {
   // bytes that have changed go to each standby.
   virtual void save(Bytes& /*output*/) const {}
   // Continues the match from the World and the output of `save` at one tick. Called once, on an
-  // instance that has not run, and on another thread than the ticks. Both arguments are valid only
+  // instance that has not run. Both arguments are valid only
   // during the call. Players may be waiting for it after a failover, so load the level in
   // GameDefinition::create_match. An error ends the match.
   virtual Status restore(const World& /*world*/, ByteSpan saved) { return load(saved); }
@@ -155,6 +161,10 @@ struct GameDefinition {
   std::vector<ParameterSpec> parameters{};
   // Called on every replica, from any thread. After an error, up to four other nodes are tried.
   std::function<Result<MatchSetup>(const MatchInfo&)> create_match;
+  // Optional. A node calls it once at its start, and all its game processes share the memory that
+  // it fills. It must leave no thread running. An error stops the node. Replays and simulations do
+  // not call it, so have it fill a cache that `create_match` would otherwise fill.
+  std::function<Status()> load_shared_assets{};
 };
 
 }  // namespace tickwire

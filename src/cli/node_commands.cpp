@@ -1,7 +1,9 @@
 #include "cli/commands.h"
 #include "cli/node_options.h"
 #include "common/error.h"
+#include "migration/old_data_directory.h"
 #include "runtime/process/node_process.h"
+#include "runtime/system/logger.h"
 #include "transport/gcm_cipher.h"
 
 namespace tickwire {
@@ -10,12 +12,25 @@ namespace {
 Result<NodeOutcome> run_node_command(const NodeOptions& options, const NodeConfigHook& hook,
                                      const GameDefinition& game) {
   TICKWIRE_RETURN_IF_ERROR(check_cipher_support());
+  // First, so that no game inherits a setting, such as the password of the store.
+  const Result<std::unique_ptr<ForkServer>> fork_server = ForkServer::start(game);
+  TICKWIRE_RETURN_IF_ERROR(fork_server);
   Result<NodeConfig> config = options.load_config();
   TICKWIRE_RETURN_IF_ERROR(config);
   if (hook) {
     TICKWIRE_RETURN_IF_ERROR(hook(*config));
   }
-  return run_node(std::move(*config), game);
+  const Result<std::optional<MigrationSummary>> migration = upgrade_data_directory(*config);
+  TICKWIRE_RETURN_IF_ERROR(migration);
+  if (const std::optional<MigrationSummary>& summary = *migration) {
+    Logger(config->name)
+        .log(LogLevel::kWarning, "journal_migrated",
+             {{"result_count", summary->result_count},
+              {"incomplete_results", summary->incomplete_results},
+              {"warnings", summary->warnings}});
+  }
+  TICKWIRE_RETURN_IF_ERROR((*fork_server)->wait_until_ready());
+  return run_node(std::move(*config), game, **fork_server);
 }
 
 int report_outcome(const Result<NodeOutcome>& outcome) {

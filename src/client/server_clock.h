@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-#include "common/time.h"
+#include "client/clock_rate_estimator.h"
 
 namespace tickwire {
 
@@ -13,9 +13,10 @@ class ServerClock {
  public:
   explicit ServerClock(int tick_rate) : tick_rate_(tick_rate) { bucket_minima_.fill(kNever); }
 
-  void record_arrival(Tick tick, TimePoint now);
+  void record_arrival(Tick tick, TimePoint now, Duration round_trip_time = {});
   // See ClientConnection::estimate_arriving_tick.
   [[nodiscard]] std::optional<double> estimate_tick(TimePoint now) const;
+  [[nodiscard]] const ClockRateEstimator& get_rate_estimator() const { return rate_; }
 
  private:
   // Returns the estimate, at `now`, of when tick 0 arrived.
@@ -25,6 +26,7 @@ class ServerClock {
   bool detect_moved_schedule(TimePoint sample, TimePoint now);
 
   int tick_rate_;
+  ClockRateEstimator rate_;  // The other members and the private functions use its corrected time.
   // Buckets hold a number of samples and not a time, so that a blackout does not empty them.
   std::array<TimePoint, 4> bucket_minima_{};
   std::size_t sample_count_ = 0;

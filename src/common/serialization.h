@@ -13,6 +13,7 @@
 #include <array>
 #include <bit>
 #include <chrono>
+#include <cstring>
 #include <map>
 #include <optional>
 #include <string>
@@ -26,9 +27,12 @@
 #include "tickwire/address.h"
 #include "tickwire/status.h"
 
-#define TICKWIRE_FIELDS(...)                          \
-  auto tie_fields() { return std::tie(__VA_ARGS__); } \
-  auto tie_fields() const { return std::tie(__VA_ARGS__); }
+// The functions are templates, so that a unit which serializes nothing does not pay to compile
+// them.
+#define TICKWIRE_FIELDS(...)                                       \
+  using HasFields = void;                                          \
+  void visit_fields(const auto& visitor) { visitor(__VA_ARGS__); } \
+  void visit_fields(const auto& visitor) const { visitor(__VA_ARGS__); }
 
 namespace tickwire {
 
@@ -63,13 +67,13 @@ template <class Value>
 }
 
 template <class Value>
-  requires requires(Value value) { value.tie_fields(); }
+  requires requires { typename Value::HasFields; }
 struct Serializer<Value> {
   static void write(ByteWriter& writer, const Value& value) {
-    std::apply([&](const auto&... fields) { write_values(writer, fields...); }, value.tie_fields());
+    value.visit_fields([&](const auto&... fields) { write_values(writer, fields...); });
   }
   static void read(ByteReader& reader, Value& value) {
-    std::apply([&](auto&... fields) { read_values(reader, fields...); }, value.tie_fields());
+    value.visit_fields([&](auto&... fields) { read_values(reader, fields...); });
   }
 };
 
@@ -161,8 +165,11 @@ struct Serializer<ByteSpan> {
 
 template <class Element, std::size_t Size>
 struct Serializer<std::array<Element, Size>> {
+  static constexpr bool kIsRawByte =
+      sizeof(Element) == 1 && std::is_scalar_v<Element> && !std::same_as<Element, bool>;
+
   static void write(ByteWriter& writer, const std::array<Element, Size>& value) {
-    if constexpr (sizeof(Element) == 1 && std::is_scalar_v<Element>) {
+    if constexpr (kIsRawByte) {
       writer.write_bytes(std::as_bytes(std::span(value)));
     } else {
       for (const Element& element : value) {
@@ -171,10 +178,13 @@ struct Serializer<std::array<Element, Size>> {
     }
   }
   static void read(ByteReader& reader, std::array<Element, Size>& value) {
-    for (Element& element : value) {
-      if constexpr (sizeof(Element) == 1 && std::is_scalar_v<Element>) {
-        element = static_cast<Element>(reader.read_fixed<std::uint8_t>());
-      } else {
+    if constexpr (kIsRawByte) {
+      value = {};
+      if (const ByteSpan bytes = reader.read_bytes(Size); bytes.size() == Size) {
+        std::memcpy(value.data(), bytes.data(), Size);
+      }
+    } else {
+      for (Element& element : value) {
         read_values(reader, element);
       }
     }
@@ -189,6 +199,15 @@ inline std::size_t read_element_count(ByteReader& reader) {
     return 0;
   }
   return count;
+}
+
+// Reads a vector of at most `max_count` elements, which bounds the memory of large elements.
+template <class Element>
+void read_bounded_vector(ByteReader& reader, std::vector<Element>& value, std::size_t max_count) {
+  if (ByteReader(reader).read_varint() > max_count) {
+    reader.fail();
+  }
+  read_values(reader, value);
 }
 
 template <class Element>

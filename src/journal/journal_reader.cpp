@@ -5,33 +5,49 @@
 #include <set>
 
 #include "common/error.h"
+#include "journal/journal_scan.h"
 
 namespace tickwire {
 namespace {
 
 constexpr int kMaxReadCount = 5;
 
+}  // namespace
+
 // After a failed write or sync, the writer repeats records in a new segment. A repeated record
 // replaces the location of the first, which was never synced.
-class JournalScanner {
+class JournalScan::Scanner {
  public:
-  JournalScanner(const FileSystem& files, const ScanOptions& options)
-      : files_(files), options_(options) {}
-
-  void scan_segments(std::span<const SegmentFile> segments) {
+  Scanner(const FileSystem& files, ScanOptions options)
+      : files_(files), options_(std::move(options)) {
+    const auto segments = list_segments(files_);
+    if (!segments.is_ok()) {
+      index_ = {.corruptions = {segments.get_status().get_message()}, .has_read_error = true};
+      return;
+    }
     // Headers first: each says how much of its predecessor was synced.
-    std::vector<Result<SegmentHeader>> headers;
-    std::map<SegmentIndex, std::uint64_t> synced_sizes;
-    for (const SegmentFile& segment : segments) {
-      if (const auto& header = headers.emplace_back(read_segment_header(files_, segment.index));
+    for (const SegmentFile& segment : *segments) {
+      if (segment.index < options_.segments.first || segment.index > options_.segments.last) {
+        continue;
+      }
+      segments_.push_back(segment);
+      if (const auto& header = headers_.emplace_back(read_segment_header(files_, segment.index));
           header.is_ok()) {
-        std::uint64_t& synced_size = synced_sizes[header->previous_index];
+        std::uint64_t& synced_size = synced_sizes_[header->previous_index];
         synced_size = std::max(synced_size, header->previous_synced_size);
       }
     }
-    for (std::size_t index = 0; index < segments.size(); ++index) {
-      scan_segment(segments[index], headers[index], synced_sizes[segments[index].index]);
+  }
+
+  bool scan_next_segment(Bytes& buffer) {
+    if (scanned_count_ == segments_.size()) {
+      return false;
     }
+    const SegmentFile& segment = segments_[scanned_count_];
+    bytes_.swap(buffer);
+    scan_segment(segment, headers_[scanned_count_++], synced_sizes_[segment.index]);
+    bytes_.swap(buffer);
+    return true;
   }
 
   JournalIndex take_index() {
@@ -70,8 +86,7 @@ class JournalScanner {
 
   // A running node fills a preallocated segment while it is read, so one read can see a record
   // and miss the one before it. Only damage that a second read confirms is corruption.
-  Result<SegmentContent> read_segment(const SegmentFile& segment,
-                                      const Result<SegmentHeader>& header,
+  Result<SegmentContent> read_segment(const SegmentFile& segment, Result<SegmentHeader> header,
                                       std::uint64_t synced_size) {
     std::vector<std::uint64_t> suspected_offsets;
     for (int read_count = 1;; ++read_count) {
@@ -80,7 +95,12 @@ class JournalScanner {
         // No record is written before the header is synced.
         const bool has_records =
             std::max<std::uint64_t>(find_written_size(bytes_), synced_size) > kSegmentHeaderBytes;
-        return has_records ? Result<SegmentContent>(header.get_status()) : SegmentContent();
+        if (!has_records) {
+          return SegmentContent();
+        }
+        // A running node may have written the header since the start of the scan.
+        header = read_segment_header(files_, segment.index);
+        TICKWIRE_RETURN_IF_ERROR(header.get_status());
       }
       SegmentContent content = parse_segment(bytes_, header->salt, synced_size);
       if (content.corrupt_offsets.empty() || content.corrupt_offsets == suspected_offsets ||
@@ -127,8 +147,8 @@ class JournalScanner {
     }
     if (history != nullptr) {
       index_history(*history, histories_[entry->second]);
-    } else {
-      log.saved_tick = std::max(log.saved_tick, std::get<SavedTickRecord>(record->body).saved_tick);
+    } else if (const auto* const saved = std::get_if<SavedTickRecord>(&record->body)) {
+      log.saved_tick = std::max(log.saved_tick, saved->saved_tick);
     }
     return true;
   }
@@ -230,7 +250,11 @@ class JournalScanner {
   }
 
   const FileSystem& files_;
-  const ScanOptions& options_;
+  ScanOptions options_;
+  std::vector<SegmentFile> segments_;
+  std::vector<Result<SegmentHeader>> headers_;  // Of `segments_`.
+  std::map<SegmentIndex, std::uint64_t> synced_sizes_;
+  std::size_t scanned_count_ = 0;
   JournalIndex index_;
   std::map<ReplicaId, std::size_t> log_indices_;
   std::set<std::size_t> truncated_log_indices_;  // Of logs that end at a missing frame.
@@ -241,7 +265,14 @@ class JournalScanner {
   Bytes bytes_;  // Of that segment.
 };
 
-}  // namespace
+JournalScan::JournalScan(const FileSystem& files, ScanOptions options)
+    : scanner_(std::make_unique<Scanner>(files, std::move(options))) {}
+
+JournalScan::~JournalScan() = default;
+
+bool JournalScan::scan_next_segment(Bytes& buffer) { return scanner_->scan_next_segment(buffer); }
+
+JournalIndex JournalScan::take_index() { return scanner_->take_index(); }
 
 // A match is recorded as ended only once its last frame is saved.
 Tick ReplicaLog::get_confirmed_tick() const {
@@ -292,16 +323,11 @@ Status ReplicaLog::read_frame(Tick tick, Frame& frame, Bytes& buffer) const {
 }
 
 JournalIndex scan_journal(const FileSystem& files, const ScanOptions& options) {
-  auto segments = list_segments(files);
-  if (!segments.is_ok()) {
-    return {.corruptions = {segments.get_status().get_message()}, .has_read_error = true};
+  JournalScan scan(files, options);
+  Bytes buffer;
+  while (scan.scan_next_segment(buffer)) {
   }
-  std::erase_if(*segments, [&](const SegmentFile& segment) {
-    return segment.index < options.segments.first || segment.index > options.segments.last;
-  });
-  JournalScanner scanner(files, options);
-  scanner.scan_segments(*segments);
-  return scanner.take_index();
+  return scan.take_index();
 }
 
 }  // namespace tickwire

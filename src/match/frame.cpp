@@ -15,6 +15,8 @@ constexpr std::uint8_t kLastFlag = 8;
 constexpr std::uint8_t kRoundTripsFlag = 16;
 constexpr std::uint8_t kDivergedFlag = 32;
 constexpr int kKindShift = 6;
+// The last FrameKind of each format version, from kOldestFrameFormatVersion on.
+constexpr std::array kLastKinds{FrameKind::kInput, FrameKind::kFullState, FrameKind::kAbort};
 constexpr std::size_t kMaxViewerCount = kMaxPlayerCount + kMaxSpectatorCount;
 
 // Returns the flags.
@@ -22,12 +24,16 @@ std::uint8_t read_header(ByteReader& reader, FrameHeader& header) {
   const auto version = reader.read_fixed<std::uint8_t>();
   if (version < kOldestFrameFormatVersion || version > kFrameFormatVersion) {
     reader.fail();
+    return 0;
   }
   const auto flags = reader.read_fixed<std::uint8_t>();
+  if (version >= 3) {
+    read_values(reader, header.has_backend_request);
+  }
   read_values(reader, header.tick, header.term);
   header.state_hash = reader.read_fixed<std::uint64_t>();
   header.kind = static_cast<FrameKind>(flags >> kKindShift);
-  if (header.kind > (version == 1 ? FrameKind::kInput : FrameKind::kFullState)) {
+  if (header.kind > kLastKinds.at(version - kOldestFrameFormatVersion)) {
     reader.fail();
   }
   header.has_events = (flags & kEventsFlag) != 0;
@@ -63,7 +69,11 @@ void write_inputs(ByteWriter& writer, const Frame& frame) {
       continue;
     }
     const ViewTime& time = entry.view_time;
-    write_values(writer, frame.tick - time.to_tick, time.to_tick - time.from_tick);
+    write_values(writer, frame.tick - time.to_tick,
+                 2 * (time.to_tick - time.from_tick) + (entry.entered_indices.empty() ? 0 : 1));
+    if (!entry.entered_indices.empty()) {
+      write_values(writer, entry.entered_indices);
+    }
     writer.write_fixed(time.fraction);
     for (std::size_t field = 0; field < field_count; ++field) {
       write_values(writer, entry.input.values[field]);
@@ -71,7 +81,7 @@ void write_inputs(ByteWriter& writer, const Frame& frame) {
   }
 }
 
-void read_inputs(ByteReader& reader, Frame& frame) {
+void read_inputs(ByteReader& reader, std::uint8_t version, Frame& frame) {
   std::size_t count = read_element_count(reader);
   const std::uint64_t field_count = reader.read_varint();
   if (field_count > kMaxInputFieldCount) {
@@ -88,7 +98,12 @@ void read_inputs(ByteReader& reader, Frame& frame) {
       read_values(reader, entry.command.emplace());
     } else {
       entry.view_time.to_tick = frame.tick - reader.read_varint();
-      entry.view_time.from_tick = entry.view_time.to_tick - reader.read_varint();
+      // From version 3 on, the lowest bit says that the entered objects follow.
+      const std::uint64_t interval = reader.read_varint() * (version >= 3 ? 1 : 2);
+      entry.view_time.from_tick = entry.view_time.to_tick - interval / 2;
+      if (interval % 2 != 0) {
+        read_values(reader, entry.entered_indices);
+      }
       entry.view_time.fraction = reader.read_fixed<std::uint8_t>();
       for (std::size_t field = 0; field < field_count; ++field) {
         read_values(reader, entry.input.values[field]);
@@ -111,36 +126,24 @@ void read_round_trips(ByteReader& reader, Frame& frame) {
   }
 }
 
-void write_events(ByteWriter& writer, const Frame& frame) {
-  writer.write_varint(frame.events.size());
-  for (std::size_t index = 0; index < frame.events.size(); ++index) {
-    write_event_content(writer, frame.get_event(index));
-    if (const FrameEvent& event = frame.events[index];
-        event.audience.kind == Audience::Kind::kGroup) {
-      write_values(writer, event.group_members);
-    }
-  }
-}
-
-void read_events(ByteReader& reader, bool has_group_members, Frame& frame) {
-  std::size_t count = read_element_count(reader);
-  if (count == 0 || count > kMaxEventsPerTick) {
-    reader.fail();
-  }
-  for (; count > 0 && reader.is_ok(); --count) {
-    frame.add_event(read_event_content(reader));
-    if (FrameEvent& event = frame.events.back();
-        has_group_members && event.audience.kind == Audience::Kind::kGroup) {
-      read_values(reader, event.group_members);
-    }
-  }
-}
-
 bool is_valid_seat_change(const SeatChange& change) {
   return change.kind <= SeatChange::Kind::kLeave &&
          change.leave_reason <= LeaveReason::kCrashedGame &&
          change.player_id.size() <= kMaxIdentifierBytes &&
          change.player_data.size() <= kMaxPlayerDataBytes;
+}
+
+void read_command_receipts(ByteReader& reader, Frame& frame) {
+  std::vector<CommandReceipt>& receipts = frame.command_receipts;
+  read_values(reader, receipts);
+  const auto exceeds_limit = [](const CommandReceipt& receipt) {
+    return receipt.command_id.size() > kMaxIdentifierBytes ||
+           receipt.reply.size() > kMaxCommandReplyBytes;
+  };
+  if ((!receipts.empty() && receipts.size() != frame.backend_commands.size()) ||
+      std::ranges::any_of(receipts, exceeds_limit)) {
+    reader.fail();
+  }
 }
 
 }  // namespace
@@ -157,6 +160,31 @@ EventView read_event_content(ByteReader& reader) {
     return {};
   }
   return event;
+}
+
+void write_frame_events(ByteWriter& writer, const Frame& frame) {
+  writer.write_varint(frame.events.size());
+  for (std::size_t index = 0; index < frame.events.size(); ++index) {
+    write_event_content(writer, frame.get_event(index));
+    if (const FrameEvent& event = frame.events[index];
+        event.audience.kind == Audience::Kind::kGroup) {
+      write_values(writer, event.group_members);
+    }
+  }
+}
+
+void read_frame_events(ByteReader& reader, bool has_group_members, Frame& frame) {
+  std::size_t count = read_element_count(reader);
+  if (count == 0 || count > kMaxEventsPerTick) {
+    reader.fail();
+  }
+  for (; count > 0 && reader.is_ok(); --count) {
+    frame.add_event(read_event_content(reader));
+    if (FrameEvent& event = frame.events.back();
+        has_group_members && event.audience.kind == Audience::Kind::kGroup) {
+      read_values(reader, event.group_members);
+    }
+  }
 }
 
 void StateChange::clear() {
@@ -176,9 +204,12 @@ void Frame::reset(Tick new_tick, Term new_term) {
   is_catching_up = false;
   seat_changes.clear();
   backend_commands.clear();
+  command_receipts.clear();
+  has_backend_request = false;
   has_end_request = false;
   inputs.clear();
   round_trips.clear();
+  abort = {};
   first_event = 0;
   events.clear();
   event_payloads.clear();
@@ -208,20 +239,25 @@ void encode_frame(const Frame& frame, Bytes& output) {
       (frame.events.empty() ? 0 : kEventsFlag) | (frame.is_last ? kLastFlag : 0) |
       (frame.round_trips.empty() ? 0 : kRoundTripsFlag) | (frame.has_diverged ? kDivergedFlag : 0) |
       static_cast<int>(frame.kind) << kKindShift));
-  write_values(writer, frame.tick, frame.term);
+  write_values(writer, frame.has_backend_request, frame.tick, frame.term);
   writer.write_fixed(frame.state_hash);
   write_values(writer, frame.first_event, frame.seat_changes, frame.backend_commands);
+  if (!frame.backend_commands.empty()) {
+    write_values(writer, frame.command_receipts);
+  }
   write_inputs(writer, frame);
   if (!frame.round_trips.empty()) {
     write_values(writer, frame.round_trips);
   }
   if (!frame.events.empty()) {
-    write_events(writer, frame);
+    write_frame_events(writer, frame);
   }
   if (frame.is_last) {
     write_values(writer, frame.result);
   }
-  if (frame.kind != FrameKind::kInput) {
+  if (frame.kind == FrameKind::kAbort) {
+    write_values(writer, frame.abort);
+  } else if (frame.kind != FrameKind::kInput) {
     write_values(writer, frame.state_change);
   }
 }
@@ -237,18 +273,27 @@ Status decode_frame(ByteSpan bytes, Frame& frame) {
   frame.is_catching_up = (flags & kCatchingUpFlag) != 0;
   frame.has_end_request = (flags & kEndRequestFlag) != 0;
   frame.is_last = header.is_last;
+  frame.has_backend_request = header.has_backend_request;
   read_values(reader, frame.first_event, frame.seat_changes, frame.backend_commands);
-  read_inputs(reader, frame);
+  if (!frame.backend_commands.empty() && bytes.front() >= std::byte{3}) {
+    read_command_receipts(reader, frame);
+  }
+  read_inputs(reader, ByteReader(bytes).read_fixed<std::uint8_t>(), frame);
   if ((flags & kRoundTripsFlag) != 0) {
     read_round_trips(reader, frame);
   }
   if (header.has_events) {
-    read_events(reader, /*has_group_members=*/bytes.front() != std::byte{1}, frame);
+    read_frame_events(reader, /*has_group_members=*/bytes.front() != std::byte{1}, frame);
   }
   if (header.is_last) {
     read_values(reader, frame.result);
   }
-  if (header.kind != FrameKind::kInput) {
+  if (header.kind == FrameKind::kAbort) {
+    read_values(reader, frame.abort);
+    if (header.has_events || header.is_last || frame.abort.cause > MatchAbort::Cause::kRequested) {
+      reader.fail();
+    }
+  } else if (header.kind != FrameKind::kInput) {
     read_values(reader, frame.state_change);
   }
   if (!reader.is_complete() || frame.result.size() > kMaxResultBytes ||

@@ -12,8 +12,9 @@
 
 namespace tickwire {
 
-inline constexpr std::uint8_t kFrameFormatVersion = 2;
-// Version 1 has only input frames, without round trips and the members of groups.
+inline constexpr std::uint8_t kFrameFormatVersion = 3;
+// Version 1 has only input frames, without round trips and the members of groups. Version 2
+// has no abort frames, command receipts, entered objects or `has_backend_request`.
 inline constexpr std::uint8_t kOldestFrameFormatVersion = 1;
 
 // Identifies the session that holds a seat. It contains no secret.
@@ -60,6 +61,7 @@ struct FrameInput {
   Input input;
   ViewTime view_time;
   std::optional<Bytes> command;
+  std::vector<std::uint16_t> entered_indices{};  // See InputEntry.
 
   bool operator==(const FrameInput&) const = default;
 };
@@ -93,6 +95,13 @@ void write_event_content(ByteWriter& writer, const EventView& event);
 // One bit per PlayerIndex.
 using ViewerMask = std::array<std::uint8_t, (kMaxPlayerCount + kMaxSpectatorCount) / 8>;
 
+[[nodiscard]] inline bool has_viewer(const ViewerMask& mask, std::size_t viewer) {
+  return ((mask[viewer / 8] >> (viewer % 8)) & 1) != 0;
+}
+inline void add_viewer(ViewerMask& mask, std::size_t viewer) {
+  mask[viewer / 8] |= static_cast<std::uint8_t>(1U << (viewer % 8));
+}
+
 struct FrameEvent {
   EventType type;
   Audience audience;
@@ -107,6 +116,26 @@ enum class FrameKind : std::uint8_t {
   kInput,      // A standby repeats the simulation.
   kState,      // A standby applies the StateChange.
   kFullState,  // The same, and a standby that has diverged continues from the full state.
+  kAbort,      // The final frame of an aborted match. It changes no state and has no events.
+};
+
+// Why a primary has aborted its match.
+struct MatchAbort {
+  enum class Cause : std::uint8_t { kGameError, kGameCrash, kRequested };
+
+  Cause cause = Cause::kGameError;
+  std::string reason;
+
+  TICKWIRE_FIELDS(cause, reason)
+  bool operator==(const MatchAbort&) const = default;
+};
+
+struct CommandReceipt {
+  std::string command_id;  // Empty if the backend sent none.
+  std::string reply{};     // An output, from TickContext::set_command_reply.
+
+  TICKWIRE_FIELDS(command_id, reply)
+  bool operator==(const CommandReceipt&) const = default;
 };
 
 // What the simulation of a tick has done, apart from its events and its result.
@@ -138,10 +167,13 @@ struct Frame {
   bool is_catching_up = false;
   std::vector<SeatChange> seat_changes;
   std::vector<std::string> backend_commands;
+  std::vector<CommandReceipt> command_receipts;  // Empty, or one for each backend command.
+  bool has_backend_request = false;  // A response to the backend waits until this frame is saved.
   bool has_end_request = false;
   std::vector<FrameInput> inputs;  // By player, and then by sequence.
   // By player. Match::produce_frame keeps only those that the game has read in this tick.
   std::vector<FrameRoundTrip> round_trips;
+  MatchAbort abort;  // For FrameKind::kAbort.
 
   // Outputs, which Match::produce_frame fills.
   EventSequence first_event = 0;  // The sequence of `events[0]`, or of the match's next event.
@@ -162,6 +194,10 @@ struct Frame {
   bool operator==(const Frame&) const = default;
 };
 
+// Encode and decode the events of `frame`, of which there must be at least one.
+void write_frame_events(ByteWriter& writer, const Frame& frame);
+void read_frame_events(ByteReader& reader, bool has_group_members, Frame& frame);
+
 // Appends the encoding of `frame`, which Match::produce_frame has completed, to `output`.
 void encode_frame(const Frame& frame, Bytes& output);
 
@@ -175,7 +211,13 @@ struct FrameHeader {
   bool has_seat_changes = false;
   bool has_events = false;
   bool is_last = false;
+  bool has_backend_request = false;
   std::uint64_t state_hash = 0;
+
+  // True if a client or the backend waits until the frame is saved.
+  [[nodiscard]] bool is_urgent() const {
+    return has_events || is_last || has_backend_request || kind == FrameKind::kAbort;
+  }
 };
 
 // Reads only the first bytes of an encoded frame. Returns nullopt if they are malformed.

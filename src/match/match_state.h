@@ -2,6 +2,7 @@
 #pragma once
 
 #include "match/checkpoint.h"
+#include "match/command_table.h"
 #include "match/private_state.h"
 #include "match/rewind_history.h"
 #include "match/seat_table.h"
@@ -24,9 +25,15 @@ struct MatchState {
   [[nodiscard]] std::uint64_t compute_hash(const Frame& frame, Bytes& hash_input) const;
   // The same for a state frame, whose hash covers `private_state`.
   [[nodiscard]] std::uint64_t compute_state_frame_hash(const Frame& frame) const;
+  // True if the hash of `tick` as an input frame covers the output of Game::save.
+  [[nodiscard]] bool is_private_hash_due(Tick tick) const { return tick >= next_private_hash_tick; }
+  // Returns the state hash of the sealed tick as an input frame. `saved_state` is the output of
+  // Game::save if `is_private_hash_due`, and is overwritten.
+  std::uint64_t hash_input_tick(const Frame& frame, Bytes& saved_state);
   // Returns kDataLoss unless `state_hash` is that of `frame`.
   [[nodiscard]] static Status verify_hash(const Frame& frame, std::uint64_t state_hash);
 
+  void remove_unseated_inputs(Frame& frame) const;
   void append_events(const Frame& frame);
   // Makes the tick of `frame` the match's last. A tick that failed or diverged is never committed.
   void commit_tick(const Frame& frame);
@@ -35,6 +42,7 @@ struct MatchState {
   World world;
   Random random;
   SeatTable seats;
+  CommandTable commands;
   EventLog events;
   RewindHistory rewind_history;
   Tick next_private_hash_tick = 0;  // For input frames.
@@ -44,8 +52,11 @@ struct MatchState {
   bool has_diverged = false;
   // True after a state frame or a checkpoint. After an input frame, only the game has that state.
   bool has_private_state = false;
+  // True if `private_state` is of the last tick, as it also is after some input frames.
+  bool has_saved_state = false;
   PrivateState private_state;
   EventTerms event_terms;
+  std::optional<MatchAbort> abort;
 };
 
 }  // namespace tickwire

@@ -58,6 +58,16 @@ std::optional<PlayerIndex> SeatTable::find_player(std::string_view player_id) co
   return static_cast<PlayerIndex>(seat - seats_.begin());
 }
 
+ViewerMask SeatTable::select_occupied_seats(Tick tick) const {
+  ViewerMask viewers{};
+  for (std::size_t index = 0; index < seats_.size(); ++index) {
+    if (seats_[index].state != SeatState::kFree && seats_[index].session_tick <= tick) {
+      add_viewer(viewers, index);
+    }
+  }
+  return viewers;
+}
+
 std::size_t SeatTable::count_players() const {
   return count_occupied(get_seats().first(player_capacity_));
 }
@@ -75,7 +85,8 @@ bool SeatTable::is_expiry_evicted(WallTime expiry_time) const {
   return record != used_token_expiries_.end() && expiry_time <= record->second;
 }
 
-bool SeatTable::apply_change(const SeatChange& change, Tick tick, EventSequence next_event) {
+bool SeatTable::apply_change(const SeatChange& change, FramePosition position,
+                             EventSequence next_event) {
   if (change.player >= seats_.size()) {
     return false;
   }
@@ -91,13 +102,16 @@ bool SeatTable::apply_change(const SeatChange& change, Tick tick, EventSequence 
     seat = Seat{.player_id = change.player_id};
   }
   if (change.kind == SeatChange::Kind::kJoin || change.kind == SeatChange::Kind::kRejoin) {
-    start_session(seat, change, tick, next_event);
+    start_session(seat, change, position.tick, next_event);
   }
   if (change.kind == SeatChange::Kind::kLeave) {
     seat.leave_reason = change.leave_reason;
+    if (change.leave_reason == LeaveReason::kKicked) {
+      record_kick(seat.player_id, position);
+    }
   }
   seat.state = *next_state;
-  seat.state_tick = tick;
+  seat.state_tick = position.tick;
   ++change_count_;
   return true;
 }
@@ -127,6 +141,22 @@ void SeatTable::evict_used_tokens(WallTime wall_time) {
     evicted_expiry = std::max(evicted_expiry, record.second);
     return true;
   });
+}
+
+void SeatTable::record_kick(const std::string& player_id, FramePosition position) {
+  // At every tick rate, these ticks take at least twice the longest lifetime of a token.
+  constexpr Tick kRetentionTickCount = kUsedTokenRetention / 1s * kMaxTickRate;
+  if (kicks_.size() >= kMinEvictedTableSize && kicks_.size() % kUsedTokenSweepInterval == 0) {
+    std::erase_if(kicks_, [&](const auto& record) {
+      return record.second.tick + kRetentionTickCount < position.tick;
+    });
+  }
+  kicks_[player_id] = position;
+}
+
+std::optional<FramePosition> SeatTable::find_kick(std::string_view player_id) const {
+  const auto record = kicks_.find(player_id);
+  return record == kicks_.end() ? std::nullopt : std::optional(record->second);
 }
 
 void SeatTable::save(ByteWriter& writer) const {

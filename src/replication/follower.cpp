@@ -10,6 +10,7 @@ constexpr Duration kWindowTime = 500ms;
 // One acknowledgement triggers the retransmission of at most this many bytes, or two frames. A
 // longer burst overflows the path's queues and, if reordered, the peer link's replay window.
 constexpr std::size_t kMinRepairBurstBytes = std::size_t{64} << 10;
+constexpr std::size_t kMinLargeFrameBytes = 8 * kBulkSliceBytes;
 // Covers the other tasks that a standby's worker may run before it reads its socket.
 constexpr Duration kAckDelayAllowance = 3ms;
 constexpr int kMaxBackoffExponent = 4;
@@ -31,7 +32,7 @@ void Follower::send_seed(Bytes seed) { seed_sender_.emplace(std::move(seed), see
 void Follower::update_seeding(TimePoint now) {
   // A diverged replica has no valid state, and its log may have dropped `simulated_tick`.
   if ((phase_ == Phase::kAwaitingSeed || (skips_game_load_ && is_loading_game())) &&
-      state_->has_loaded_game && !state_->is_diverged) {
+      state_->has_loaded_game && !state_->is_diverged && state_->host.request_seed_state()) {
     phase_ = Phase::kSeeding;
     seed_position_ = state_->log.get_position(state_->simulated_tick);
     progress_.held_tick = seed_position_.tick;  // Keeps the later frames in the log.
@@ -81,6 +82,14 @@ void Follower::send_range(LogRange range, ByteSpan hints, bool is_last, TimePoin
   send_stream_message(range.offset, bytes, hints, is_last, now);
 }
 
+// A sealed standby refuses the slice. Silence or a backlog may mean that slices fill a throttled
+// link, and the answer to an empty probe names the missing ranges anyway.
+bool Follower::should_probe_with_slice() const {
+  const Duration max_backlog = state_->options.failure_timeout + smoothed_round_trip_;
+  return !progress_.seal_time && !is_silent() &&
+         progress_.held_tick + state_->count_ticks(max_backlog) >= state_->log.get_last_tick();
+}
+
 void Follower::send_probe(TimePoint now) {
   if (phase_ != Phase::kStreaming) {
     state_->send(endpoint_, SeedQuery{}, kAnyRevision);
@@ -88,8 +97,7 @@ void Follower::send_probe(TimePoint now) {
     return;
   }
   const LogOffset offset = acknowledged_offset_.value_or(sent_offset_);
-  // A sealed standby refuses the slice, which would only occupy a link that may be throttled.
-  const std::size_t size = progress_.seal_time ? 0 : sent_offset_ - offset;
+  const std::size_t size = should_probe_with_slice() ? sent_offset_ - offset : 0;
   send_range({offset, size > kMaxSliceBytes ? kBulkSliceBytes : size}, {}, /*is_last=*/true, now);
 }
 
@@ -111,7 +119,6 @@ void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hi
       .trim_tick = state_->trim_tick,
       .match_time = now + send_delay - state_->start_time + min_round_trip_.value_or(0s) / 2,
       .schedule_version = state_->schedule_version,
-      .crash_count = state_->crash_budget.get_crash_count(),
       .requests_takeover = term_ != 0 && state_->requests_takeover};
   state_->send(endpoint_, message, known_revision_);
   if (is_last && timed_sequence_ == 0) {
@@ -133,25 +140,38 @@ void Follower::record_send(TimePoint now) {
 void Follower::record_answer() {
   unanswered_since_.reset();
   unanswered_probe_count_ = 0;
-  is_overdue_ = is_silent_ = false;
+  liveness_ = is_gone() ? liveness_ : PeerLiveness::kResponsive;
+}
+
+void Follower::update_liveness(TimePoint now) {
+  silence_check_time_ = kNever;
+  if (!unanswered_since_ || liveness_ >= PeerLiveness::kSilent) {
+    return;
+  }
+  const Duration silence = now - *unanswered_since_;
+  const Duration timeout = state_->options.failure_timeout;
+  // During a local queue, wait up to kMaxLag: replacing the standby would not help, and the new
+  // standby's seed would lengthen the queue. A background spare gets as long, because a large
+  // seed stalls its worker, and its replacement would start from the beginning.
+  // So does a candidate's spare on the stalled primary's worker, which is the last one left.
+  const bool is_last_resort = term_ == 0 && endpoint_.worker.id == state_->config.primary.worker.id;
+  if (now >= state_->pause_detector.get_grace_end() && silence >= timeout + smoothed_round_trip_ &&
+      (silence >= kMaxLag ||
+       !(state_->host.has_local_queue() || is_background_spare() || is_last_resort))) {
+    liveness_ = PeerLiveness::kSilent;
+  } else if (silence > timeout / 2 + smoothed_round_trip_) {
+    liveness_ = PeerLiveness::kOverdue;
+    if (silence < timeout + smoothed_round_trip_) {
+      silence_check_time_ = *unanswered_since_ + timeout + smoothed_round_trip_;
+    }
+    // The removal of a standby needs a recent answer of a quorum, whose latency this hides.
+    state_->channel.poll_quorum(timeout / 2, now);
+  }
 }
 
 void Follower::update(bool is_awaited, TimePoint now) {
   is_awaited_ = is_awaited;
-  if (unanswered_since_ && now >= state_->pause_detector.get_grace_end() &&
-      now - *unanswered_since_ >= state_->options.failure_timeout + smoothed_round_trip_) {
-    // During a local queue, wait up to kMaxLag: replacing the standby would not help, and the new
-    // standby's seed would lengthen the queue. A background spare gets as long, because a large
-    // seed stalls its worker, and its replacement would start from the beginning.
-    is_silent_ = is_silent_ || now - *unanswered_since_ >= kMaxLag ||
-                 !(state_->host.has_local_queue() || is_background_spare());
-  }
-  const Duration half_timeout = state_->options.failure_timeout / 2;
-  is_overdue_ = unanswered_since_ && now - *unanswered_since_ > half_timeout + smoothed_round_trip_;
-  // The removal of a standby needs a recent answer of the store, whose latency this hides.
-  if (is_overdue_ && !is_silent_) {
-    state_->store.poll_availability(half_timeout);
-  }
+  update_liveness(now);
   detect_blocking(now);
   if (phase_ != Phase::kStreaming) {
     update_seeding(now);
@@ -191,7 +211,8 @@ bool Follower::is_sealed_with_backlog() const {
 }
 
 TimePoint Follower::get_next_deadline() const {
-  return std::min(get_probe_time(), seed_sender_ ? seed_sender_->get_next_deadline() : kNever);
+  return std::min({get_probe_time(), silence_check_time_,
+                   seed_sender_ ? seed_sender_->get_next_deadline() : kNever});
 }
 
 TimePoint Follower::get_probe_time() const {
@@ -209,7 +230,7 @@ TimePoint Follower::get_probe_time() const {
     interval = std::min(interval, timeout * (1 << unanswered_probe_count_));
     const bool needs_redundancy =
         state_->options.tick_rate <= kMaxRedundantTickRate || send_time_ < redundancy_end_time_;
-    if (needs_redundancy && !is_lost() &&
+    if (needs_redundancy && !is_lost() && should_probe_with_slice() &&
         acknowledged_offset_.value_or(sent_offset_) < sent_offset_) {
       interval = std::min(interval, kRedundantSliceInterval);
     }
@@ -254,20 +275,13 @@ void Follower::handle_ack(const AckMessage& ack, Revision revision, TimePoint no
   record_round_trip(ack.sequence, now);
   if (ack.sequence > answered_sequence_ + 1) {
     redundancy_end_time_ = now + kRedundancyTimeAfterLoss;
+    state_->stream_loss_time = now;
   }
   answered_sequence_ = std::max(answered_sequence_, ack.sequence);
   known_revision_ = std::max(known_revision_, revision);
-  progress_.answered_sequence = std::max(progress_.answered_sequence, ack.sequence);
-  progress_.unsealed_sequence =
-      std::max(progress_.unsealed_sequence, ack.is_sealed ? 0 : ack.sequence);
-  progress_.passive_sequence =
-      std::max(progress_.passive_sequence, ack.has_active_proposal ? 0 : ack.sequence);
   progress_.ack_time = now;
   progress_.held_tick = std::max(progress_.held_tick, ack.last_tick);
   progress_.simulated_tick = std::max(progress_.simulated_tick, ack.simulated_tick);
-  if (progress_.health.is_catching_up && !ack.health.is_catching_up && !is_gone_) {
-    state_->crash_budget.record_successful_start();
-  }
   const bool was_diverged = progress_.health.is_diverged;
   progress_.health = ack.health;
   progress_.health.is_diverged |=
@@ -316,8 +330,19 @@ void Follower::repeat_ranges(std::span<const LogRange> ranges, TimePoint now) {
       index += pending.offset + pending.size <= end && index < pending_count ? 1 : 0;
     }
   }
-  for (index = pending_count; index < pending_repairs_.size(); ++index) {
-    send_range(pending_repairs_[index].range, {}, index + 1 == pending_repairs_.size(), now);
+  // A large frame is complete only with its last slice, so each lost repair costs a round trip. A
+  // link that lacks bandwidth loses a larger share of the bytes, and gets one copy.
+  std::size_t missing_bytes = 0;
+  for (const LogRange& range : ranges) {
+    missing_bytes += range.size;
+  }
+  const bool is_loss_sparse = state_->log.get_mean_frame_bytes() > kMinLargeFrameBytes &&
+                              4 * missing_bytes <= sent_offset_ - *acknowledged_offset_;
+  for (int copy_count = is_loss_sparse ? 2 : 1; copy_count > 0; --copy_count) {
+    for (index = pending_count; index < pending_repairs_.size(); ++index) {
+      send_range(pending_repairs_[index].range, {},
+                 copy_count == 1 && index + 1 == pending_repairs_.size(), now);
+    }
   }
   std::ranges::sort(pending_repairs_, {},
                     [](const PendingRepair& repair) { return repair.range.offset; });
@@ -342,14 +367,14 @@ bool Follower::is_behind_log() const {
 }
 
 bool Follower::is_background_spare() const {
-  const MatchConfig* const proposal = state_->store.get_proposal();
+  const MatchConfig* const proposal = state_->channel.get_proposal();
   return has_log_position() && (term_ != 0 || state_->revision == 0) && !skips_game_load_ &&
          !state_->config.has_member(endpoint_.id) &&
          (proposal == nullptr || !proposal->has_member(endpoint_.id));
 }
 
 bool Follower::is_lost() const {
-  return is_gone_ || is_silent_ || !load_status_.is_ok() || is_behind_log();
+  return liveness_ >= PeerLiveness::kSilent || !load_status_.is_ok() || is_behind_log();
 }
 
 bool Follower::is_responsive(TimePoint now) const {
@@ -362,10 +387,10 @@ bool Follower::is_responsive_after_pause(TimePoint now) const {
 }
 
 std::string_view Follower::describe_condition() const {
-  if (is_gone_) {
-    return has_crashed_ ? "has crashed" : "is gone";
+  if (is_gone()) {
+    return "is gone";
   }
-  if (is_silent_) {
+  if (is_silent()) {
     return "is silent";
   }
   if (progress_.health.is_diverged) {

@@ -10,21 +10,16 @@ namespace {
 
 // Clients also probe the standbys for a moment after an outage of their own.
 constexpr Duration kMinProbingTime = 400ms;
-// For this long after a promotion, probes are about the previous primary: the first snapshot must
-// reach the clients, and their next message the standbys.
+// For this long after a new primary has released the missed ticks, probes are about the previous
+// primary: the snapshots must reach the clients, and their next message the standbys.
 constexpr Duration kProbeGraceAfterPromotion = 500ms;
-// A proposal stops the match until the store answers, so the store must have just answered a read.
-constexpr Duration kMaxStoreAnswerAge = 50ms;
-// After this long without an answer, the standbys may have a better path to the store.
-constexpr Duration kMaxStoreSilence = 400ms;
-// The same for a drain, during which the match plays. It outlasts an election of the store.
-constexpr Duration kMaxStoreSilenceInDrain = 2s;
-constexpr Duration kDrainPollInterval = 1s;
+constexpr Duration kMaxUsualReleaseDelay = 200ms;
+// A proposal stops the match until it is decided, so a quorum must have just answered a read.
+constexpr Duration kMaxQuorumAnswerAge = 50ms;
 constexpr Duration kRetryInterval = 500ms;
 constexpr std::uint64_t kLoadSpreadPermille = 200;
 // A handover that can wait does so until it would cost no client a snapshot: a leaving primary for
-// up to this long, with its stagger, and a requested one until the request lapses. The rest of the
-// 2 s in which clients must resume covers an election of the store during the handover.
+// up to this long, with its stagger, and a requested one until the request lapses.
 constexpr Duration kMaxDeferral = 700ms;
 constexpr Duration kMaxShortStall = 50ms;  // One tick at the lowest tick rate.
 // From a standby's listing until distant clients have heard of it and have connected to it.
@@ -39,48 +34,23 @@ bool is_probed(const Follower& follower) {
 // True if clients receive the primary late or not at all, so that a stall costs them little.
 bool is_urgent(HandoverReason reason) {
   return reason == HandoverReason::kClientsUnreachable || reason == HandoverReason::kSlowMachine ||
-         reason == HandoverReason::kOverload;
+         reason == HandoverReason::kOverload || reason == HandoverReason::kGameCrashed;
 }
 
 }  // namespace
 
 bool Handover::is_active() const {
-  const MatchConfig* const proposal = state_.store.get_proposal();
-  return successor_id_ != 0 || (proposal != nullptr && proposal->primary.id != state_.get_id());
-}
-
-bool Handover::is_blocked_by_store(TimePoint now) const {
-  if (drain_silence_start_ <= now - kMaxStoreSilenceInDrain) {
-    return std::ranges::any_of(followers_, [&](const Follower& follower) {
-      return followers_.is_listed(follower) && follower.can_lead() &&
-             !follower.get_progress().health.is_catching_up;
-    });
-  }
-  return probed_since_ &&
-         now - *probed_since_ >= state_.probe_backoff.scale(kMinProbingTime) + kMaxStoreSilence &&
-         !state_.store.has_answered_since(now - kMaxStoreSilence) && !list_successors(now).empty();
-}
-
-// Without a replacement, a takeover by a leaving standby would only return the match to this
-// worker.
-bool Handover::has_pending_drain() const {
-  const bool has_replacement = std::ranges::count_if(followers_, &Follower::is_promotable) > 1;
-  const auto awaits_removal = [&](const Follower& follower) {
-    const FollowerProgress& progress = follower.get_progress();
-    return followers_.is_listed(follower) && progress.health.is_leaving &&
-           (has_replacement || progress.seal_time);
-  };
-  return !state_.log.get_last_position().is_final &&
-         (state_.is_leaving || std::ranges::any_of(followers_, awaits_removal));
+  const MatchConfig* const proposal = state_.channel.get_proposal();
+  return successor_id_ != 0 ||
+         (proposal != nullptr && (proposal->primary.id != state_.get_id() || awaits_decision_));
 }
 
 void Handover::update(TimePoint now) {
-  drain_silence_start_ = has_pending_drain() && !state_.store.poll_availability(kDrainPollInterval)
-                             ? std::min(drain_silence_start_, now)
-                             : kNever;
   const std::optional<HandoverReason> reason = update_reason(now);
   reason_since_ = !reason && !state_.is_leaving ? kNever : std::min(reason_since_, now);
-  if (state_.store.get_proposal() == nullptr) {
+  awaits_decision_ = state_.channel.get_proposal() != nullptr && reason && is_urgent(*reason) &&
+                     has_live_replica_quorum();
+  if (state_.channel.get_proposal() == nullptr) {
     if (successor_id_ == 0 && reason && now >= next_attempt_time_) {
       start(*reason, now);
     }
@@ -89,6 +59,12 @@ void Handover::update(TimePoint now) {
     }
   }
   updated_tick_ = state_.log.get_last_tick();
+}
+
+void Handover::record_crashes(std::vector<GameCrash> crashes) {
+  crash_tick_ = state_.log.get_last_tick();
+  crashes_ = std::move(crashes);
+  next_attempt_time_ = TimePoint::min();
 }
 
 bool Handover::is_deferrable(HandoverReason reason, TimePoint now) const {
@@ -100,7 +76,14 @@ std::optional<HandoverReason> Handover::update_reason(TimePoint now) {
   if (state_.log.get_last_tick() == inherited_tick_) {
     first_tick_time_ = now;  // The game may take long to restore.
   }
-  const bool is_new = inherited_tick_ > 0 && now - first_tick_time_ < kProbeGraceAfterPromotion;
+  const TimePoint replicated_time =
+      state_.start_time + get_tick_offset(state_.replicated_tick, state_.options.tick_rate);
+  has_caught_up_ |=
+      now - replicated_time < kMaxUsualReleaseDelay || now - first_tick_time_ > kMaxLag;
+  if (!has_caught_up_ || first_tick_time_ == now) {
+    catch_up_time_ = now;
+  }
+  const bool is_new = inherited_tick_ > 0 && now - catch_up_time_ < kProbeGraceAfterPromotion;
   if (!is_new && !state_.log.get_last_position().is_final &&
       std::ranges::any_of(followers_, is_probed)) {
     probed_since_ = probed_since_.value_or(now);
@@ -112,7 +95,10 @@ std::optional<HandoverReason> Handover::update_reason(TimePoint now) {
   if (state_.is_diverged) {
     return HandoverReason::kDiverged;
   }
-  // The first frame carries what only this primary knows, such as an eviction after a crash.
+  if (has_game_crashed()) {
+    return HandoverReason::kGameCrashed;
+  }
+  // The first frame carries the eviction after a crash.
   if (const LogPosition last = state_.log.get_last_position();
       last.tick == inherited_tick_ && !last.is_final) {
     return std::nullopt;
@@ -146,7 +132,7 @@ bool Handover::is_eligible(const Follower& follower, TimePoint now) const {
   const bool is_known_to_clients = follower.get_listing_time() <= now - kClientHandshakeTime;
   return followers_.is_listed(follower) && follower.is_responsive(now) &&
          !follower.get_progress().seal_time && follower.can_lead() && !health.is_catching_up &&
-         (state_.is_diverged ||
+         (state_.is_diverged || has_game_crashed() ||
           ((follower.is_fit() || (probed_since_ && is_probed(follower))) && is_known_to_clients));
 }
 
@@ -177,14 +163,21 @@ Follower* Handover::select_successor(TimePoint now) {
   return successor;
 }
 
-// Returns whether the store has just answered, and reads the key if not.
-bool Handover::poll_store(TimePoint now) {
-  state_.store.refresh(kMaxStoreAnswerAge, now);
-  return state_.store.has_answered_since(now - kMaxStoreAnswerAge);
+bool Handover::poll_quorum(TimePoint now) {
+  return state_.channel.poll_quorum(kMaxQuorumAnswerAge, now);
+}
+
+// True if this primary and the standbys that acknowledge its frames are a quorum.
+bool Handover::has_live_replica_quorum() const {
+  return state_.channel.get_monitor().has_quorum(
+      /*counts_self=*/true, [&](const VoterMonitor::Peer& peer) {
+        const Follower* const follower = followers_.find(peer.endpoint.id);
+        return follower != nullptr && !follower->is_lost();
+      });
 }
 
 // Returns whether a handover that starts now would stop the match only briefly. It takes a round
-// trip to the successor, one to the store, and a message to the successor. A client whose address
+// trip to the successor, one to the voters, and a message to the successor. A client whose address
 // the successor lacks loses several round trips, so even unsaved events wait for that.
 bool Handover::poll_short_stall(const Follower& successor, TimePoint now) {
   if (successor.get_progress().health.is_missing_clients) {
@@ -193,12 +186,12 @@ bool Handover::poll_short_stall(const Follower& successor, TimePoint now) {
   const Duration path_time = successor.get_round_trip_time() * 3 / 2;
   // Waiting does not shorten the path to the successor.
   if (!is_optional() && (state_.unsaved_events.is_delayed(now) || path_time > kMaxShortStall)) {
-    return poll_store(now);
+    return poll_quorum(now);
   }
-  if (now < next_measurement_time_ || !poll_store(now)) {
+  if (now < next_measurement_time_ || !poll_quorum(now)) {
     return false;
   }
-  if (state_.store.get_latency() + path_time > kMaxShortStall) {
+  if (state_.channel.get_monitor().get_round_trip_time() + path_time > kMaxShortStall) {
     // Reading on until one answer happens to be quick would predict nothing.
     next_measurement_time_ = now + kRetryInterval;
     return false;
@@ -209,19 +202,25 @@ bool Handover::poll_short_stall(const Follower& successor, TimePoint now) {
 void Handover::start(HandoverReason reason, TimePoint now) {
   is_requested_ = reason == request_.reason;
   is_deferrable_ = is_deferrable(reason, now);
-  Follower* const successor = select_successor(now);
-  if (successor == nullptr ||
-      !(is_deferrable_ ? poll_short_stall(*successor, now) : poll_store(now))) {
+  Follower* successor = select_successor(now);
+  if (successor == nullptr) {
     return;
   }
-  if (!state_.store.accepts_writes()) {
-    next_attempt_time_ = now + kRetryInterval;
+  const ReplicaId successor_id = successor->get_id();
+  // On a full link, the queries may pass only once the ticks have stopped.
+  if (!(is_deferrable_ ? poll_short_stall(*successor, now)
+                       : poll_quorum(now) || (is_urgent(reason) && has_live_replica_quorum())) ||
+      state_.is_tick_running) {
     return;
   }
-  if (reason == HandoverReason::kClientsUnreachable) {
-    state_.probe_backoff.record_handover();
+  if (reason == HandoverReason::kSlowMachine) {
+    // A seed would keep the link full, and the successor cannot use this primary's spares.
+    followers_.remove_spares([](const Follower& /*spare*/) { return true; }, now);
+    successor = followers_.find(successor_id);
   }
-  successor_id_ = successor->get_id();
+  reason_ = reason;
+  start_time_ = now;
+  successor_id_ = successor_id;
   // New frames would keep a full link full. So an urgent handover waits until the standbys would
   // have taken over if the last frames cannot reach them.
   is_urgent_ = is_urgent(reason) || probed_since_;
@@ -246,12 +245,16 @@ void Handover::propose_when_caught_up(TimePoint now) {
   const Tick last_tick = state_.log.get_last_tick();
   const FollowerProgress& progress = successor->get_progress();
   if (!is_eligible(*successor, now) ||
-      std::min(progress.held_tick, progress.simulated_tick) < last_tick) {
+      std::min(progress.held_tick, progress.simulated_tick) < last_tick ||
+      !(state_.channel.has_answered_since(start_time_ - kMaxQuorumAnswerAge) || poll_quorum(now))) {
     return;
   }
   successor_id_ = 0;
   if (is_deferrable_ && progress.health.is_missing_clients) {
     return;  // A client has joined in the last frames.
+  }
+  if (reason_ == HandoverReason::kClientsUnreachable) {
+    state_.probe_backoff.record_handover();
   }
   MatchConfig proposal = state_.config;
   ++proposal.term;
@@ -263,7 +266,10 @@ void Handover::propose_when_caught_up(TimePoint now) {
     proposal.standbys.push_back(state_.options.endpoint);
   }
   proposal.min_tick = last_tick;
-  state_.propose(std::move(proposal), now);
+  if (has_game_crashed()) {
+    write_game_crashes(crashes_, proposal);
+  }
+  state_.channel.propose(std::move(proposal), now);
 }
 
 }  // namespace tickwire::replication

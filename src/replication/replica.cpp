@@ -42,13 +42,13 @@ class Replica::Implementation : public RoleMachine {
   }
 };
 
-Replica::Replica(ReplicaOptions options, ReplicaHost& host, StoreClient& store, TimePoint now)
-    : implementation_(std::make_unique<Implementation>(std::move(options), host, store, now)) {}
+Replica::Replica(ReplicaOptions options, ReplicaHost& host, Voter& voter, TimePoint now)
+    : implementation_(std::make_unique<Implementation>(std::move(options), host, voter, now)) {}
 
 Replica::~Replica() = default;
 
-void Replica::create_match(const MatchConfig& config, TimePoint now) {
-  implementation_->start_creation(config, now);
+void Replica::create_match(const RecordIdentity& identity, TimePoint now) {
+  implementation_->start_creation(identity, now);
   implementation_->update(now);
 }
 
@@ -69,6 +69,8 @@ void Replica::finish_seed_load(Status status, TimePoint now) {
 
 bool Replica::is_loading_game() const { return implementation_->is_loading_game(); }
 
+bool Replica::is_registering() const { return implementation_->get_state().is_registering(); }
+
 bool Replica::handle_message(const WorkerEndpoint& sender, ByteSpan message, TimePoint now) {
   replication::ReplicaMessage decoded;
   if (!decode_message(message, decoded)) {
@@ -80,21 +82,44 @@ bool Replica::handle_message(const WorkerEndpoint& sender, ByteSpan message, Tim
 }
 
 void Replica::handle_replica_gone(ReplicaId id, TimePoint now) {
-  implementation_->get_state().crash_budget.remove_suspect(id);  // Its process is running.
   implementation_->handle_gone([id](const ReplicaEndpoint& replica) { return replica.id == id; });
   implementation_->update(now);
 }
 
 void Replica::handle_worker_gone(WorkerId id, TimePoint now) {
-  implementation_->handle_gone(
-      [id](const ReplicaEndpoint& replica) { return replica.worker.id == id; });
+  implementation_->handle_worker_gone(id, nullptr);
   implementation_->update(now);
 }
 
-void Replica::refresh_record(TimePoint now) {
-  if (get_role() == ReplicaRole::kPrimary) {
-    implementation_->get_state().store.refresh(-1ns, now);
-  }
+void Replica::handle_worker_successor(WorkerId id, const WorkerEndpoint& successor, TimePoint now) {
+  implementation_->handle_worker_gone(id, &successor);
+  implementation_->update(now);
+}
+
+void Replica::start_quorum_read(TimePoint now) {
+  implementation_->get_state().channel.start_confirmation(now);
+  implementation_->update(now);
+}
+
+bool Replica::is_confirmed_since(TimePoint time) const {
+  return implementation_->get_state().channel.is_confirmed_since(time);
+}
+
+bool Replica::may_be_aborted_remotely(TimePoint now) const {
+  // Half of rule L6's timeout, so that the requests in progress finish before an abort.
+  constexpr Duration kMaxSilence = replication::kUnreachableTimeout / 2;
+  ReplicaState& state = implementation_->get_state();
+  const auto is_silent = [&](const replication::VoterMonitor::Peer& peer) {
+    if (peer.is_proven_gone) {
+      return false;
+    }
+    return state.config.has_member(peer.endpoint.id)
+               ? get_acknowledged_tick(peer.endpoint.id) + state.count_ticks(kMaxSilence) <=
+                     state.replicated_tick
+               : now - peer.unanswered_since.value_or(now) >= kMaxSilence;
+  };
+  return get_role() == ReplicaRole::kPrimary &&
+         state.channel.get_monitor().has_quorum(/*counts_self=*/false, is_silent);
 }
 
 void Replica::handle_timeout(TimePoint now) { implementation_->update(now); }
@@ -211,41 +236,27 @@ std::vector<Successor> Replica::list_successors(TimePoint now) const {
                             : primary->get_handover().list_successors(now);
 }
 
-void Replica::abort_match(std::string reason, TimePoint now) {
-  implementation_->require_primary().request_abort(std::move(reason));
+void Replica::abort_match(AbortCause cause, std::string reason, TimePoint now) {
+  if (Primary* const primary = implementation_->get_primary()) {
+    primary->request_abort({cause, std::move(reason)});
+  } else if (Standby* const standby = implementation_->get_standby()) {
+    standby->request_abort({cause, std::move(reason)});
+  }
   implementation_->update(now);
 }
 
-void Replica::send_crash_notice(ByteSpan notice) { implementation_->send_crash_notice(notice); }
+void Replica::set_tick_running(bool is_running) {
+  implementation_->get_state().is_tick_running = is_running;
+}
+
+void Replica::request_crash_handover(std::vector<GameCrash> crashes, TimePoint now) {
+  if (Primary* const primary = implementation_->get_primary()) {
+    primary->get_handover().record_crashes(std::move(crashes));
+    implementation_->update(now);
+  }
+}
 
 void Replica::send_stall_notice() { implementation_->send_stall_notice(); }
-
-void Replica::send_exit_notice() { implementation_->send_exit_notice(); }
-
-void Replica::set_load_crashed() { implementation_->get_state().has_load_crashed = true; }
-
-std::vector<std::string> Replica::take_load_crash_reports() {
-  return std::exchange(implementation_->get_state().load_crash_reports, {});
-}
-
-std::optional<Bytes> Replica::take_crash_notice() {
-  if (get_role() != ReplicaRole::kPrimary) {
-    return std::nullopt;
-  }
-  return std::exchange(implementation_->get_state().crash_notice, std::nullopt);
-}
-
-bool Replica::is_next_tick_traced() const {
-  return implementation_->get_state().execution_trace.is_enabled(get_last_tick() + 1);
-}
-
-void Replica::send_execution_notice(ByteSpan input) {
-  implementation_->send_execution_notice(input);
-}
-
-Bytes Replica::take_last_execution_notice() {
-  return implementation_->get_state().execution_trace.take_last_notice();
-}
 
 TimePoint Replica::get_start_time() const { return implementation_->get_state().start_time; }
 
@@ -301,6 +312,23 @@ bool Replica::is_yielding() const {
 bool Replica::has_promotable_standby() const {
   const Primary* const primary = implementation_->get_primary();
   return primary != nullptr && primary->has_ready_standby();
+}
+
+std::vector<ReplicaEndpoint> Replica::list_promotable_standbys() const {
+  const Primary* const primary = implementation_->get_primary();
+  return primary == nullptr ? std::vector<ReplicaEndpoint>() : primary->list_ready_standbys();
+}
+
+bool Replica::is_unresolved() const { return implementation_->is_unresolved(); }
+
+int Replica::count_live_voters() const {
+  const Primary* const primary = implementation_->get_primary();
+  return primary == nullptr ? 0 : primary->count_live_voters();
+}
+
+int Replica::get_desired_voter_count() const {
+  const Primary* const primary = implementation_->get_primary();
+  return primary == nullptr ? 0 : primary->get_desired_voter_count();
 }
 
 }  // namespace tickwire

@@ -1,5 +1,6 @@
 // Whole workers and clients through divergence, late promotions, returning primaries and drains.
 #include "node/cluster_fixture.h"
+#include "node/replica/standby_batch.h"
 #include "test_support/fault_commands.h"
 
 namespace tickwire::test {
@@ -50,6 +51,17 @@ class FailoverTest : public ClusterTest {
     return call<MatchStatus>(GetMatchRequest{kMatchId}, find_uninvolved_node(match)).summary;
   }
 
+  // Without its witnesses, a match that loses its primary has no quorum for a promotion.
+  void pause_witnesses_for(Duration duration) {
+    ASSERT_EQ(match.witnesses.size(), 2U);
+    for (const bool is_paused : {true, false}) {
+      for (const ReplicaEndpoint& witness : match.witnesses) {
+        get_node(witness).set_conditions({.is_paused = is_paused});
+      }
+      cluster->run_for(is_paused ? duration : 0s);
+    }
+  }
+
   // The first player is in the audience of every periodic event, one of which is emitted per five
   // ticks.
   void expect_uninterrupted_play(SimulatedClient& player) {
@@ -72,9 +84,13 @@ TEST_F(FailoverTest, StandbyWithOneFlippedBitIsPromotedOnlyAfterTheFullState) {
   game = make_test_game<BitFlipGame>();
   BitFlipGame::faulty_instance = 0;
   SimulatedClient& player = start_playing();
+  // The first 60 ticks are state frames, which a standby does not simulate.
+  ASSERT_TRUE(
+      cluster->run_until([&] { return player.get_client().get_view().get_tick() > 60; }, 1s));
   // The standby that was seeded last is the newest instance.
   BitFlipGame::faulty_instance = BitFlipGame::instance_count;
-  ASSERT_TRUE(cluster->run_until([&] { return count_events(kStandbyDiverged) == 1; }, 50ms));
+  ASSERT_TRUE(cluster->run_until([&] { return count_events(kStandbyDiverged) == 1; },
+                                 StandbyBatch::kMaxDelay));
   get_node(match.primary).kill();
   cluster->run_for(1s);
 
@@ -100,9 +116,7 @@ TEST_F(FailoverTest, PromotionThatIsEightSecondsLateLosesNoEventAndNoSession) {
   cluster->run_for(90ms);
   get_node(match.primary).kill();
   get_node(match.standbys.at(1)).set_conditions({});
-  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
-  cluster->run_for(8s);
-  cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
+  pause_witnesses_for(8s);
   cluster->run_for(4s);
 
   EXPECT_EQ(get_summary().primary, match.standbys.at(1));
@@ -163,21 +177,51 @@ class OneStandbyTest : public FailoverTest {
 };
 
 TEST_F(OneStandbyTest, StandbyThatWasListedWithoutNotificationTakesOver) {
-  start_replacing_standby(4, /*waits_for_proposal=*/true);
-  get_node(match.primary).set_conditions({.blocks_cluster_input = true});
-  EXPECT_TRUE(cluster->run_until([&] { return count_events(kPrimaryChanged) == 1; }, 1500ms));
+  for (const int node_count : {4, 5, 7}) {
+    start_replacing_standby(node_count, /*waits_for_proposal=*/true);
+    get_node(match.primary).set_conditions({.blocks_cluster_input = true});
+    EXPECT_TRUE(cluster->run_until([&] { return count_events(kPrimaryChanged) == 1; }, 1500ms))
+        << node_count;
+  }
 }
 
 TEST_F(OneStandbyTest, StandbyThatIsGoneIsReplacedOnItsOwnWorker) {
   start_replacing_standby(2, /*waits_for_proposal=*/false);
-  // The spare acknowledges frames, and discards itself during the pause. The primary then lists it.
+  // The spare acknowledges frames, and discards itself after 60 s without a quorum.
+  cluster->run_for(25ms);
+  SimulatedNode& primary = get_node(match.primary);
+  primary.set_conditions({.is_paused = true});
+  cluster->run_for(62s);
+  primary.set_conditions({});
+  cluster->run_for(2s);
+  EXPECT_EQ(count_events(kStandbySeeded), 2);
+  EXPECT_EQ(primary.get_worker_stats().unprotected_match_count, 0U);
+}
+
+TEST_F(OneStandbyTest, StandbyThatMissedTheNoticeOfItsListingTakesOver) {
+  start_replacing_standby(4, /*waits_for_proposal=*/true);
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return !cluster->get_record(kMatchId).config.has_member(match.standbys.at(0).id); },
+      1s));
+  get_node(match.primary)
+      .set_conditions({.blocks_cluster_input = true, .blocks_cluster_output = true});
+  SimulatedNode& standby = get_node(cluster->get_record(kMatchId).config.standbys.at(0));
+  standby.set_conditions({.blocks_cluster_input = true});
+  cluster->run_for(20ms);
+  standby.set_conditions({});
+  EXPECT_TRUE(cluster->run_until([&] { return count_events(kPrimaryChanged) == 1; }, 1500ms));
+}
+
+TEST_F(OneStandbyTest, MatchIsProtectedAfterALongPauseDuringASeeding) {
+  start_replacing_standby(2, /*waits_for_proposal=*/false);
+  // The spare acknowledges frames before the pause, and is listed after it.
   cluster->run_for(25ms);
   SimulatedNode& primary = get_node(match.primary);
   primary.set_conditions({.is_paused = true});
   cluster->run_for(12s);
   primary.set_conditions({});
   cluster->run_for(2s);
-  EXPECT_EQ(count_events(kStandbySeeded), 2);
+  EXPECT_EQ(count_events(kStandbySetComplete), 1);
   EXPECT_EQ(primary.get_worker_stats().unprotected_match_count, 0U);
 }
 
@@ -270,7 +314,7 @@ class CrashDuringPartitionTest : public FailoverTest {
 
   // Cuts the primary of the first match off, and sends it a crashing command `delay` later.
   void crash_isolated_primary(Duration delay) {
-    start_cluster({.cluster = {.node_count = 4, .threads_per_node = 2}});
+    start_cluster({.cluster = {.node_count = 4, .witness_node_count = 1, .threads_per_node = 2}});
     MatchSpec spec = make_test_spec(kMatchId);
     spec.allows_fault_injection = true;
     match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
@@ -292,12 +336,12 @@ class CrashDuringPartitionTest : public FailoverTest {
 
 TEST_F(CrashDuringPartitionTest, PrimaryThatHasNoticedThePartitionDoesNotRunTheInput) {
   crash_isolated_primary(85ms);
-  EXPECT_TRUE(get_node(match.primary).is_running());
+  EXPECT_EQ(count_events(NodeEventKind::kGameCrashed), 1);
 }
 
-TEST_F(CrashDuringPartitionTest, OtherMatchesSurviveTheLossOfBothNodes) {
+TEST_F(CrashDuringPartitionTest, OtherMatchesSurviveTheCrashesOfBothPrimaries) {
   crash_isolated_primary(0ms);
-  ASSERT_FALSE(get_node(match.primary).is_running());
+  ASSERT_EQ(count_events(NodeEventKind::kGameCrashed), 2);
   for (SimulatedClient& player : players) {
     EXPECT_EQ(player.get_client().get_state(), ConnectionState::kConnected);
   }
@@ -361,25 +405,23 @@ TEST_F(FailoverTest, LoneStandbyLeadsWithinASecondWhileStoreRequestsAreLost) {
   for (std::uint64_t seed = 1; seed <= 400; ++seed) {
     events.clear();
     start_cluster(
-        {.seed = seed, .cluster = {.node_count = 3}, .simulation = {.etcd_timeout_percent = 15}});
+        {.seed = seed, .cluster = {.node_count = 3}, .simulation = {.store_timeout_percent = 15}});
     MatchSpec spec = make_test_spec(kMatchId);
     spec.standby_count = 1;
-    match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
-    get_node(match.primary).kill();
+    ASSERT_TRUE(get_error(CreateMatchRequest{spec}).is_ok()) << seed;
+    get_node(cluster->get_record(kMatchId).config.primary).kill();
     EXPECT_TRUE(cluster->run_until([&] { return count_events(kPrimaryChanged) > 0; }, 1s)) << seed;
   }
 }
 
 TEST_F(FailoverTest, MatchThatCatchesUpDoesNotStallTheOthersOfItsWorkers) {
-  start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 2ms});
+  start_cluster({.cluster = {.node_count = 3, .witness_node_count = 2}, .extra_tick_cost = 2ms});
   match = create_match(kMatchId);
   cluster->run_for(500ms);
   ASSERT_NE(create_match("other").primary.worker.node, match.primary.worker.node);
   const Client& client = join_match({"other", "player"}).get_client();
-  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
   get_node(match.primary).kill();
-  cluster->run_for(1500ms);
-  cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
+  pause_witnesses_for(1500ms);
   for (int count = 0; count < 100; ++count) {
     const Tick tick = client.get_view().get_tick();
     ASSERT_TRUE(cluster->run_until([&] { return client.get_view().get_tick() > tick; }, 40ms));
@@ -416,7 +458,7 @@ TEST_F(FailoverTest, ScheduleOfAHeavyGameDoesNotDriftWithFailovers) {
 }
 
 TEST_F(FailoverTest, CatchUpLeadIncludesTheDurationOfALongTick) {
-  start_cluster({.cluster = {.node_count = 3}});
+  start_cluster({.cluster = {.node_count = 3, .witness_node_count = 2}});
   const auto create_slow_match = [&](const char* match_id) {
     MatchSpec spec = make_test_spec(match_id);
     spec.tick_rate = 20;
@@ -432,10 +474,8 @@ TEST_F(FailoverTest, CatchUpLeadIncludesTheDurationOfALongTick) {
   }
   const TimePoint start_time =
       call<MatchStatus>(GetMatchRequest{"other"}).progress.value_or(MatchProgress()).start_time;
-  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
   get_node(match.primary).kill();
-  cluster->run_for(1500ms);
-  cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
+  pause_witnesses_for(1500ms);
   Duration total_lag{};
   for (int count = 0; count < 40; ++count) {
     const Tick tick = client.get_view().get_tick() + 1;
@@ -502,17 +542,22 @@ TEST_F(FailoverTest, HandoverOfAHeavyGameWaitsForAStandbyThatHasAllClients) {
 }
 
 TEST_F(FailoverTest, SpareOfADeadPrimaryDoesNotFillTheWorkerThatItsSuccessorNeeds) {
-  start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 10ms});
+  start_cluster({.cluster = {.node_count = 3, .witness_node_count = 2}, .extra_tick_cost = 10ms});
   MatchSpec spec = make_test_spec(kMatchId);
   spec.standby_count = 1;
   match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
   cluster->run_for(1s);
-  cluster->get_store().set_member_state(0, StoreMemberState::kKilled);
   get_node(match.standbys.at(0)).set_conditions({.is_paused = true});
-  cluster->run_for(500ms);
-  get_node(match.primary).kill();
+  // The primary has no quorum with which to list its spare.
+  for (const bool is_paused : {true, false}) {
+    cluster->get_node(3).set_conditions({.is_paused = is_paused});
+    cluster->get_node(4).set_conditions({.is_paused = is_paused});
+    if (is_paused) {
+      cluster->run_for(500ms);
+      get_node(match.primary).kill();
+    }
+  }
   get_node(match.standbys.at(0)).set_conditions({});
-  cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
   EXPECT_TRUE(cluster->run_until([&] { return count_events(kPrimaryChanged) > 0; }, 3s));
   EXPECT_EQ(count_events(kMatchRefused), 0);
 }

@@ -1,12 +1,13 @@
 // Answers of a replica that has been cut off while its match has ended elsewhere.
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
 
 class StalePhaseTest : public ClusterTest {
  protected:
+  VoterEndpoint get_witness() { return cluster->get_record("m").config.witnesses.at(0); }
+
   ControlResponse call_replica_node(const ReplicaEndpoint& replica, ControlRequest request) {
     std::optional<ControlResponse> response;
     cluster->find_node(replica.worker.node)
@@ -55,8 +56,8 @@ TEST_F(StalePhaseTest, DeposedPrimaryGivesNoAnswerOfARunningMatchAfterTheAcknowl
   cluster->run_for(1s);
   const TimePoint partition_time = cluster->get_time();
   cluster->find_node(match.primary.worker.node).set_conditions({.blocks_store = true});
-  for (const ReplicaEndpoint& standby : match.standbys) {
-    cluster->find_node(standby.worker.node).set_conditions({.is_partitioned_from_peers = true});
+  for (const VoterEndpoint& voter : {match.standbys[0], match.standbys[1], get_witness()}) {
+    cluster->find_node(voter.worker.node).set_conditions({.is_partitioned_from_peers = true});
   }
   ASSERT_TRUE(
       cluster->run_until([&] { return count_events(NodeEventKind::kPrimaryChanged) > 0; }, 1s));
@@ -127,24 +128,22 @@ TEST_F(StalePhaseTest, StandbyIssuesNoTokenWhenItsPartitionHealsAfterTheEnd) {
   }
 }
 
-using StalePhaseKnownIssueTest = StalePhaseTest;
-
-TEST_F(StalePhaseKnownIssueTest, StandbyWithoutTheStoreAndItsPeersIssuesNoTokenAfterTheEnd) {
+TEST_F(StalePhaseTest, StandbyWithoutTheStoreAndItsPeersIssuesNoTokenAfterTheEnd) {
   start_cluster({.cluster = {.node_count = 7}});
   cluster->run_for(10s);
   const MatchSummary match = create_match("m");
   cluster->run_for(1s);
-  for (const ReplicaEndpoint& member : {match.primary, match.standbys[0]}) {
+  for (const ReplicaEndpoint& member : {match.primary, match.standbys[0], get_witness()}) {
     cluster->find_node(member.worker.node).set_conditions({.is_partitioned_from_peers = true});
   }
   cluster->find_node(match.standbys[1].worker.node).set_conditions({.blocks_store = true});
   cluster->run_for(200ms);
   ASSERT_TRUE(call_replica_node(match.primary, EndMatchRequest{"m"}).status.is_ok());
   const Status status = call_replica_node(match.standbys[1], IssueTokenRequest{"m", "p"}).status;
-  expect_known_failure([&] { EXPECT_FALSE(status.is_ok()); });
+  EXPECT_FALSE(status.is_ok());
 }
 
-TEST_F(StalePhaseKnownIssueTest, MajorityWithoutTheStoreIssuesNoTokenAfterTheEnd) {
+TEST_F(StalePhaseTest, MajorityWithoutTheStoreIssuesNoTokenAfterTheEnd) {
   start_cluster({.cluster = {.node_count = 7}});
   cluster->run_for(10s);
   const MatchSummary match = create_match("m");
@@ -152,13 +151,14 @@ TEST_F(StalePhaseKnownIssueTest, MajorityWithoutTheStoreIssuesNoTokenAfterTheEnd
   for (int index = 0; index < cluster->get_node_count(); ++index) {
     const std::string name = SimulatedNode::make_name(index);
     cluster->get_node(index).set_conditions(
-        {.is_partitioned =
-             name != match.primary.worker.node && name != match.standbys[0].worker.node});
+        {.is_partitioned = name != match.primary.worker.node &&
+                           name != match.standbys[0].worker.node &&
+                           name != get_witness().worker.node});
   }
   cluster->run_for(200ms);
   ASSERT_TRUE(call_replica_node(match.primary, EndMatchRequest{"m"}).status.is_ok());
   const Status status = call_replica_node(match.standbys[1], IssueTokenRequest{"m", "p"}).status;
-  expect_known_failure([&] { EXPECT_FALSE(status.is_ok()); });
+  EXPECT_FALSE(status.is_ok());
 }
 
 }  // namespace

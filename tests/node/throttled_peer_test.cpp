@@ -5,7 +5,7 @@
 namespace tickwire::test {
 namespace {
 
-class ThrottledPeerKnownIssueTest : public ClusterTest {
+class ThrottledPeerTest : public ClusterTest {
  protected:
   void SetUp() override {
     start_cluster({.cluster = {.node_count = 3}});
@@ -22,6 +22,8 @@ class ThrottledPeerKnownIssueTest : public ClusterTest {
 
   MatchSummary match;
 };
+
+using ThrottledPeerKnownIssueTest = ThrottledPeerTest;
 
 TEST_F(ThrottledPeerKnownIssueTest, TakeoverCompletesIfTheOnlyOtherMachineIsThrottled) {
   SimulatedNode& throttled_node = cluster->get_node(find_uninvolved_node(match));

@@ -90,10 +90,12 @@ class DirectorTest : public testing::Test, public ScenarioHost {
   std::vector<std::string> actions;
   std::vector<PlayerCommand> commands;
   Status creation_status;
+  MatchPhase phase = MatchPhase::kRunning;
   bool answers_status_requests = true;
   bool acknowledges_inputs = true;
   bool ends_matches = true;
-  int takeover_count = 0;  // Each moves all replicas of a match to the next node.
+  int takeover_count = 0;      // Each moves all replicas of a match to the next node.
+  ReplicaId witness_id = 100;  // A match with one standby has a witness on node 3.
   std::map<int, NodeConditions> conditions;
 
  private:
@@ -106,12 +108,16 @@ class DirectorTest : public testing::Test, public ScenarioHost {
       const int node = position + takeover_count;
       return ReplicaEndpoint{static_cast<ReplicaId>(node + 1), {.node = get_node_name(node)}};
     };
+    const ReplicaEndpoint witness{witness_id, {.node = get_node_name(3)}};
     return {{.match_id = match_id,
+             .phase = phase,
              .term = static_cast<Term>(1 + takeover_count),
              .primary = place_replica(0),
              .standbys = scenario.cluster.standby_count == 1
                              ? std::vector{place_replica(1)}
-                             : std::vector{place_replica(1), place_replica(2)}},
+                             : std::vector{place_replica(1), place_replica(2)},
+             .witnesses = scenario.cluster.standby_count == 1 ? std::vector{witness}
+                                                              : std::vector<ReplicaEndpoint>()},
             MatchProgress{.start_time = kStartTime}};
   }
 
@@ -179,7 +185,7 @@ class DirectorTest : public testing::Test, public ScenarioHost {
   void start_simulated_fault(FaultAction /*action*/, const std::string& /*match_id*/,
                              TimePoint /*end_time*/) override {}
   void set_store_member_state(int member_index, StoreMemberState state) override {
-    record_action(state == StoreMemberState::kRunning ? "start_etcd" : "stop_etcd", member_index);
+    record_action(state == StoreMemberState::kRunning ? "start_store" : "stop_store", member_index);
   }
 
   std::deque<std::function<void()>> replies_;
@@ -205,12 +211,12 @@ TEST_F(DirectorTest, ChurnReplacesPlayersAtTheConfiguredRate) {
 
 TEST_F(DirectorTest, FaultHitsTheWholeMachineAndRepeatsAndIsUndone) {
   start_run(kKillPrimary, {"cluster.nodes_per_machine=2", "fault.duration_s=1",
-                           "fault.repeat_every_s=5", "fault.target=['primary', 'etcd_leader']"});
+                           "fault.repeat_every_s=5", "fault.target=['primary', 'store_leader']"});
   run_until(7s);
 
   EXPECT_THAT(actions,
-              ElementsAre("2 stop_etcd 0", "2 kill 0", "2 kill 1", "3 start_etcd 0", "3 restart 0",
-                          "3 restart 1", "7 stop_etcd 0", "7 kill 0", "7 kill 1"));
+              ElementsAre("2 stop_store 0", "2 kill 0", "2 kill 1", "3 start_store 0",
+                          "3 restart 0", "3 restart 1", "7 stop_store 0", "7 kill 0", "7 kill 1"));
 }
 
 TEST_F(DirectorTest, OverlappingFaultsOfANodeCombineAndEndSeparately) {
@@ -262,7 +268,7 @@ TEST_F(DirectorTest, ExcludesOnlyTheClientsThatAFaultHitsDirectly) {
   EXPECT_THAT(get_exclusions({"fault.action=rebind"}), ElementsAre(1.5, 1.5));
   EXPECT_THAT(get_exclusions({"fault.action=client_restart"}), ElementsAre(1.5, 1.5));
   for (const char* harmless :
-       {"fault.target=standby", "fault.target=etcd_all", "fault.action=slow_disk",
+       {"fault.target=standby", "fault.target=store_all", "fault.action=slow_disk",
         "fault.action=disk_full", "fault.action=event_storm", "fault.action=join_storm"}) {
     EXPECT_THAT(get_exclusions({harmless}), IsEmpty()) << harmless;
   }
@@ -370,30 +376,46 @@ TEST_F(DirectorTest, DisconnectFailsUnlessTheLinkWasDown) {
               ElementsAre(AllOf(HasSubstr("1 clients"), HasSubstr("player-1: b"))));
 }
 
-TEST_F(DirectorTest, LateResumptionFailsOnlyWhileEtcdHasAMajority) {
+TEST_F(DirectorTest, LateResumptionFailsWithOrWithoutTheStore) {
   for (const int member_count : {1, 3}) {
     now = kStartTime;
-    start_run(kKillPrimary, {"fault.target=['primary', 'etcd_leader']",
-                             fmt::format("cluster.etcd_member_count={}", member_count)});
+    start_run(kKillPrimary, {"fault.target=['primary', 'store_leader']",
+                             fmt::format("cluster.store_member_count={}", member_count)});
     run_until(4s);
     send_notice({.kind = Kind::kResumeMissed, .interval = {now - 2s, now}});
 
-    EXPECT_EQ(finish_run().failures.size(), member_count == 3 ? 1 : 0);
+    EXPECT_EQ(finish_run().failures.size(), 1);
   }
 }
 
-TEST_F(DirectorTest, StallInAnEtcdOutageIsAKnownIssueOnlyIfTheOutageMetAFaultOfThePrimary) {
+TEST_F(DirectorTest, StallInAStoreOutageIsNoKnownIssue) {
   for (const double outage_start_s : {1.1, 4.0}) {
     now = kStartTime;
     commands.clear();
     start_run(
         fmt::format("[[fault]]\nat_s = 1\naction = 'pause'\nduration_s = 0.5\n"
-                    "[[fault]]\nat_s = {}\ntarget = 'etcd_all'",
+                    "[[fault]]\nat_s = {}\ntarget = 'store_all'",
                     outage_start_s));
     run_until(8s);
     send_notice({.kind = Kind::kRateMissed});
 
-    EXPECT_EQ(get_known_issue(finish_run().failures.at(0)).empty(), outage_start_s > 3);
+    EXPECT_EQ(get_known_issue(finish_run().failures.at(0)), "");
+  }
+}
+
+TEST_F(DirectorTest, UnresolvedPhaseFailsUnlessAMajorityOfTheVotersIsLost) {
+  for (const std::string_view targets : {"'standby'", "['standby', 'standby']"}) {
+    now = kStartTime;
+    commands.clear();
+    start_run(kKillPrimary, {fmt::format("fault.target={}", targets)});
+    run_until(4s);
+    phase = MatchPhase::kUnresolved;
+    send_notice({.kind = Kind::kPrimaryChanged});
+    run_until(5s);
+    phase = MatchPhase::kRunning;
+
+    EXPECT_THAT(finish_run().failures,
+                Contains(HasSubstr("was unresolved")).Times(targets == "'standby'" ? 1 : 0));
   }
 }
 
@@ -484,6 +506,7 @@ TEST_F(DirectorTest, KillTakesOnlyTheReplicasThatWereSeededBeforeIt) {
     run_until(seed_time);
     report_event(1, NodeEventKind::kStandbySeeded, {}, {2});
     run_until(5s);
+    ++witness_id;
     report_event(0, NodeEventKind::kStandbySetComplete);
     run_until(9s);
     send_notice({.kind = Kind::kRateMissed});
@@ -628,43 +651,28 @@ TEST_F(DirectorTest, UnacknowledgedInputsFailTheDrain) {
   EXPECT_THAT(finish_run().failures, ElementsAre(HasSubstr("unacknowledged inputs")));
 }
 
-TEST_F(DirectorTest, GameCrashExplainsTheExitOfOneNodeOnly) {
+TEST_F(DirectorTest, GameCrashExplainsNoExitOfANode) {
   start_run(kKillPrimary, {"fault.action=game_crash"});
   run_until(3s);
-  director->handle_node_exit(0, now);
+  report_event(0, NodeEventKind::kGameCrashed, "SIGSEGV");
   director->handle_node_exit(3, now);
 
   EXPECT_EQ(list_commands<CrashGame>().size(), 1);
   EXPECT_THAT(finish_run().failures, ElementsAre(HasSubstr("node-3 exited")));
 }
 
-TEST_F(DirectorTest, LossBetweenNodesExplainsNoSecondExitAfterAGameCrash) {
-  start_run(kKillPrimary, {"fault.action=game_crash", "cluster.link_loss_percent=1"});
-  run_until(3s);
-  director->handle_node_exit(0, now);
-  director->handle_node_exit(1, now);
+TEST_F(DirectorTest, GameCrashWithoutAFaultFails) {
+  start_run(kKillPrimary);
+  run_until(1500ms);
+  report_event(0, NodeEventKind::kGameCrashed, "SIGSEGV");
 
-  EXPECT_THAT(finish_run().failures, ElementsAre(StartsWith("node-1 exited")));
-}
-
-TEST_F(DirectorTest, SecondExitIsAKnownIssueOnlyAfterAFaultAtTheTimeOfTheFirst) {
-  start_run(
-      "fault = [{at_s = 2, action = 'game_crash'}, {at_s = 2, action = 'isolate', duration_s = "
-      "0.2}]");
-  run_until(2100ms);
-  director->handle_node_exit(0, now);
-  run_until(4s);
-  director->handle_node_exit(1, now);
-  director->handle_node_exit(2, now);
-
-  EXPECT_THAT(finish_run().failures, ElementsAre(StartsWith("known issue CrashOfACutOffPrimary"),
-                                                 StartsWith("node-2 exited")));
+  EXPECT_THAT(finish_run().failures, Contains(StartsWith("the game of match-0 crashed")));
 }
 
 TEST_F(DirectorTest, GameCrashDoesNotExplainAnAbort) {
   start_run(kKillPrimary, {"fault.action=game_crash"});
   run_until(3s);
-  director->handle_node_exit(0, now);
+  report_event(0, NodeEventKind::kGameCrashed, "SIGSEGV");
   report_event(1, NodeEventKind::kMatchAborted, "lost");
 
   EXPECT_THAT(finish_run().failures, Contains(StartsWith("match-0 aborted")));
@@ -719,11 +727,11 @@ TEST_F(DirectorTest, ThrottledOnlyStandbyExplainsALowRateButNoLateResumption) {
                           StartsWith("known issue SlowOnlyStandbyIsReplaced: 1 seconds")));
 }
 
-TEST_F(DirectorTest, RestoreOfEtcdExplainsFailuresForFifteenSecondsOnly) {
+TEST_F(DirectorTest, RestoreOfTheStoreExplainsNoFailure) {
   for (const Duration time : {17s, 19s}) {
     now = kStartTime;
     commands.clear();
-    start_run(kKillPrimary, {"duration_s=30", "fault.action=restore_etcd", "fault.duration_s=1"});
+    start_run(kKillPrimary, {"duration_s=30", "fault.action=restore_store", "fault.duration_s=1"});
     run_until(time);
     report_event(1, NodeEventKind::kMatchAborted, "lost");
     send_notice({.kind = Kind::kDisconnected, .reason = "match_aborted"});
@@ -731,7 +739,7 @@ TEST_F(DirectorTest, RestoreOfEtcdExplainsFailuresForFifteenSecondsOnly) {
 
     ASSERT_THAT(record.failures, Contains(HasSubstr("disconnected")));
     for (const std::string& failure : record.failures) {
-      EXPECT_EQ(get_known_issue(failure).empty(), time == 19s) << failure;
+      EXPECT_EQ(get_known_issue(failure), "") << failure;
     }
   }
 }
@@ -752,13 +760,13 @@ TEST_F(DirectorTest, UnfulfilledEndRequestExemptsAStallForTwoSecondsOnly) {
   }
 }
 
-TEST_F(DirectorTest, EndThatWaitsForEtcdExemptsALowRateUntilEtcdIsBack) {
+TEST_F(DirectorTest, EndWithoutAQuorumExemptsALowRateUntilTheVotersAreBack) {
   for (const Duration time : {5s, 9s}) {
     now = kStartTime;
     commands.clear();
     ends_matches = false;
     start_run(
-        "fault = [{at_s = 1, target = 'etcd_all', duration_s = 4}, "
+        "fault = [{at_s = 1, action = 'pause', target = ['standby', 'standby'], duration_s = 4}, "
         "{at_s = 2, action = 'end_match'}]");
     run_until(time);
     send_notice({.kind = Kind::kRateMissed});

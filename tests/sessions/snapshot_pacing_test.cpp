@@ -73,19 +73,21 @@ TEST(SnapshotPacingTest, TicksThatAreReplicatedTogetherKeepTheMinimumRate) {
   }
 }
 
-TEST(SnapshotPacingKnownIssueTest, LateReplicationKeepsTheMinimumRateWithoutARateLimit) {
-  SessionCluster cluster;
-  cluster.join_client("alice");
-  cluster.run_for(2s);
-  const GatewayStats& stats = cluster.get_primary().gateway.get_stats();
-  const std::uint64_t previous_count = stats.snapshot_count;
-  for (int index = 0; index < 100; ++index) {
-    cluster.is_replicating = index % 20 == 19;
-    cluster.run_for(10ms);
+TEST(SnapshotPacingTest, LateReplicationKeepsTheMinimumRateAtEveryRateLimit) {
+  for (const int rate_limit : {60, 45, 30}) {
+    SessionCluster cluster;
+    cluster.join_client("alice");
+    cluster.get_primary().sessions.set_snapshot_rate_limit(rate_limit);
+    cluster.run_for(2s);
+    const GatewayStats& stats = cluster.get_primary().gateway.get_stats();
+    const std::uint64_t previous_count = stats.snapshot_count;
+    for (int index = 0; index < 100; ++index) {
+      cluster.is_replicating = index % 20 == 19;
+      cluster.run_for(10ms);
+    }
+    EXPECT_GE(stats.snapshot_count - previous_count, 20U) << rate_limit;
+    EXPECT_LE(stats.snapshot_count - previous_count, 35U) << rate_limit;
   }
-  const std::uint64_t sent_count = stats.snapshot_count - previous_count;
-  ASSERT_GE(sent_count, 5U);
-  expect_known_failure([&] { EXPECT_GE(sent_count, 20U); });
 }
 
 TEST(SnapshotPacingTest, FirstSecondAfterTheFirstViewHasTheMinimumRate) {
@@ -240,6 +242,22 @@ TEST(SnapshotPacingTest, LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsView
   EXPECT_TRUE(
       cluster.run_until([&] { return client.connection.get_stats().is_link_too_slow; }, 5s));
   EXPECT_LE(measure_view_ages(cluster, client, 10s).get_max(), 1500);
+}
+
+// A change of timing can let one seed pass, so the promise is asserted for a range of seeds.
+TEST(SnapshotPacingKnownIssueTest, LossyLinkThatBarelyCarriesTheChangesGetsViews) {
+  const double demand = measure_demand(100);
+  double max_age_ms = 0;
+  for (std::uint64_t seed = 1; seed <= 20 && max_age_ms <= 1500; ++seed) {
+    SessionCluster cluster(make_spec(kBallCount), 1);
+    SessionClient& client = cluster.join_client("alice", {.loss_percent = 0, .nat = false});
+    client.link = LinkModel(
+        {.loss_percent = 10, .downlink_kbit_s = demand / 4, .queue_ms = 1000, .nat = false}, seed,
+        cluster.now);
+    cluster.run_for(10s);
+    max_age_ms = measure_view_ages(cluster, client, 10s).get_max();
+  }
+  expect_known_failure([&] { EXPECT_LE(max_age_ms, 1500); });
 }
 
 // A client retains only six views of this world.

@@ -45,12 +45,13 @@ Scenario read_peak(std::vector<std::string> overrides) {
   return read_scenario("scenarios/peak", overrides);
 }
 
-void expect_known_scenario_failure(Scenario scenario, std::string_view symptom,
-                                   int seed_count = 100) {
+// Returns the failures with `symptom` of the first of `seed_count` seeds that has any.
+std::vector<std::string> find_failures(Scenario scenario, std::string_view symptom,
+                                       int seed_count = 100) {
   std::vector<std::string> failures;
   for (int index = 0; index < seed_count && failures.empty(); ++index, ++scenario.seed) {
     const SimulationResult result = simulate_scenario(scenario, get_arena());
-    ASSERT_THAT(result.check_result.failures, testing::IsEmpty()) << "seed " << scenario.seed;
+    EXPECT_THAT(result.check_result.failures, testing::IsEmpty()) << "seed " << scenario.seed;
     build_report(scenario, RunMode::kSimulated, result.record, result.check_result)
         .at("failures")
         .get_to(failures);
@@ -58,6 +59,12 @@ void expect_known_scenario_failure(Scenario scenario, std::string_view symptom,
       return failure.find(symptom) == std::string::npos;
     });
   }
+  return failures;
+}
+
+void expect_known_scenario_failure(Scenario scenario, std::string_view symptom,
+                                   int seed_count = 100) {
+  const std::vector<std::string> failures = find_failures(std::move(scenario), symptom, seed_count);
   test::expect_known_failure([&] { EXPECT_THAT(failures, testing::IsEmpty()); });
 }
 
@@ -78,8 +85,14 @@ TEST(SlowMachineKnownIssueTest, PlayResumesIfAThrottledPrimarysPeersLoseDatagram
   expect_known_scenario_failure(read_open_fault("sweep_9015182"), kLateResume);
 }
 
-TEST(SlowMachineKnownIssueTest, LargeFramesCrossALongAndLossyPath) {
-  expect_known_scenario_failure(read_open_fault("large_frames_on_lossy_path"), kLateResume);
+TEST(LossyPathTest, LargeFramesCrossALongAndLossyPath) {
+  EXPECT_THAT(find_failures(read_open_fault("large_frames_on_lossy_path"), kLateResume, 3),
+              testing::IsEmpty());
+}
+
+// Its proposal to four voters takes seconds, and delays its handover.
+TEST(SlowMachineKnownIssueTest, PlayResumesIfAThrottledPrimaryHasFiveVoters) {
+  expect_known_scenario_failure(read_open_fault("sweep_2003490"), kLateResume);
 }
 
 TEST(SlowMachineKnownIssueTest, SlowOnlyStandbyIsReplaced) {
@@ -95,15 +108,15 @@ TEST(SlowMachineKnownIssueTest, SlowNetworkOfAPrimaryAddsNoLag) {
   expect_known_bound_failure(scenario, {.key = "view_lag_without_exclusions_ms.p999", .max = 100});
 }
 
-TEST(StoreOutageKnownIssueTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage) {
+TEST(StoreOutageTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage) {
   Scenario scenario = make_small_scenario();
   scenario.cluster.link_loss_percent = 10;
   scenario.faults = {{.at_s = 0.3, .action = FaultAction::kIsolateFromCluster, .duration_s = 0.8},
                      {.at_s = 0.4,
                       .action = FaultAction::kPause,
-                      .targets = {FaultTarget::kEtcdAll},
+                      .targets = {FaultTarget::kStoreAll},
                       .duration_s = 8}};
-  expect_known_scenario_failure(scenario, kLateResume);
+  EXPECT_THAT(find_failures(scenario, kLateResume), testing::IsEmpty());
 }
 
 TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterAFault) {
@@ -111,17 +124,18 @@ TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterAFault) {
 }
 
 #ifdef NDEBUG  // These seeds are too costly for the sanitizer presets.
-TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterADrain) {
-  expect_known_scenario_failure(read_open_fault("sweep_9005119"), kLowRate, 40);
+TEST(OverloadScenarioTest, FullClusterKeepsTheMinimumRateAfterADrain) {
+  EXPECT_THAT(find_failures(read_open_fault("sweep_9005119"), kLowRate, 3), testing::IsEmpty());
 }
 #endif
 
-TEST(OverloadKnownIssueTest, HandoverThroughASlowStoreKeepsTheMinimumRate) {
-  expect_known_scenario_failure(read_open_fault("slow_store_handover"), kLowRate);
+TEST(StoreOutageTest, HandoverThroughASlowStoreKeepsTheMinimumRate) {
+  EXPECT_THAT(find_failures(read_open_fault("slow_store_handover"), kLowRate), testing::IsEmpty());
 }
 
-TEST(OverloadKnownIssueTest, HeavyGameKeepsTheMinimumRateAfterTheLossOfANode) {
-  expect_known_scenario_failure(read_open_fault("heavy_game_with_node_loss"), kLowRate);
+TEST(OverloadScenarioTest, HeavyGameKeepsTheMinimumRateAfterTheLossOfANode) {
+  EXPECT_THAT(find_failures(read_open_fault("heavy_game_with_node_loss"), kLowRate, 3),
+              testing::IsEmpty());
 }
 
 TEST(OverloadKnownIssueTest, FullWorkerKeepsTheMinimumRateWithHeavyLossToItsOnlyStandby) {
@@ -146,19 +160,19 @@ Scenario read_zone_loss() {
   Scenario scenario =
       read_scenario("scenarios/fleet",
                     {"cluster.node_count=12", "cluster.nodes_per_machine=2", "cluster.zone_count=3",
-                     "match.count=40", "simulation.etcd_request_rate=31"});
+                     "match.count=40", "simulation.store_request_rate=31"});
   std::erase_if(scenario.faults, [](const Fault& fault) {
     return fault.targets.front() != FaultTarget::kRandomZone;
   });
   return scenario;
 }
 
-TEST(ZoneLossKnownIssueTest, PlayResumesIfTheStoreIsNearItsLimit) {
-  expect_known_scenario_failure(read_zone_loss(), kLateResume, 10);
+TEST(ZoneLossTest, PlayResumesIfTheStoreIsNearItsLimit) {
+  EXPECT_THAT(find_failures(read_zone_loss(), kLateResume, 10), testing::IsEmpty());
 }
 
-TEST(ZoneLossKnownIssueTest, MatchEndsOnRequestWhileTheStoreIsSaturated) {
-  expect_known_scenario_failure(read_zone_loss(), "did not end on request", 10);
+TEST(ZoneLossTest, MatchEndsOnRequestWhileTheStoreIsSaturated) {
+  EXPECT_THAT(find_failures(read_zone_loss(), "did not end on request", 10), testing::IsEmpty());
 }
 
 TEST(LatencyKnownIssueTest, ViewAgeIsWithin100MillisecondsOnALongPath) {

@@ -99,15 +99,15 @@ class ClusterTest : public DirectoryTest {
  protected:
   void start_cluster(LocalClusterOptions options) {
     options.executable = kTestServer;
+    options.store_member_count = std::max<std::size_t>(options.store_member_count, 1);
     // These tests are not about detection, and must pass on a loaded machine.
     options.node_arguments.emplace_back("--failure-timeout-ms=1000");
     cluster = *LocalCluster::start(options);
     api.emplace(cluster->get_api_client_options());
   }
 
-  // Call before `start_cluster` if a node is to crash or to exit while it is stalled. It then joins
-  // no thread, and may allocate for its exit notices in a signal handler, under a timer that ends
-  // the process. ThreadSanitizer still reports data races.
+  // Call before `start_cluster` if a node is to exit while it is stalled. It then joins no
+  // thread. ThreadSanitizer still reports data races.
   static void allow_abrupt_exit() {
     // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread reads the environment yet.
     setenv("TSAN_OPTIONS", "report_thread_leaks=0:report_signal_unsafe=0", 1);

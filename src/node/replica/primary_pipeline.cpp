@@ -19,12 +19,20 @@ constexpr Duration kMaxReplicationSilence = 500ms;
 bool PrimaryPipeline::update_leadership() {
   if (replica_.get_role() != ReplicaRole::kPrimary ||
       runner_.get_tick() < replica_.get_last_tick()) {
+    // A handover can be decided while the last snapshots still wait for the fsync of their events.
+    if (is_leading() && is_release_pending_ && replica_.get_role() == ReplicaRole::kStandby) {
+      release_output();
+    }
     if (std::exchange(term_, 0) != 0) {
+      runner_.cancel_frame();
       runner_.get_sessions().become_standby();
       runner_.get_backend_queue().cancel_requests();
       cancel();
     }
     return false;
+  }
+  if (term_ == 0) {
+    runner_.get_game().request_baseline_masks();
   }
   const bool is_new_term = std::exchange(term_, replica_.get_term()) != replica_.get_term();
   if (is_new_term) {
@@ -37,12 +45,13 @@ bool PrimaryPipeline::update_leadership() {
       std::exchange(replicated_tick_, tick) < tick) {
     record_tick_delay(TickStage::kReplicated, tick);
   }
+  runner_.get_backend_queue().confirm_requests(replica_.get_saved_tick());
   is_release_pending_ |= is_new_term || replica_.get_replicated_tick() > released_tick_ ||
                          count_events_through(replica_.get_saved_tick()) > released_event_count_;
   return is_new_term;
 }
 
-Status PrimaryPipeline::run_tick() {
+void PrimaryPipeline::start_tick(std::span<const GameCrash> crashes) {
   const TimePoint now = context_.get_now();
   if (const Duration stall = now - get_next_tick_time(); stall > kMaxCatchUp) {
     replica_.set_start_time(replica_.get_start_time() + stall);
@@ -52,25 +61,41 @@ Status PrimaryPipeline::run_tick() {
          runner_.get_tick(),
          fmt::format("the schedule moved by {:.0f} ms", to_milliseconds(stall))});
   }
-  const Duration delay = now - get_next_tick_time();
-  context_.io.record_tick_delay(TickStage::kStarted, delay);
+  tick_start_time_ = now;
+  tick_start_delay_ = now - get_next_tick_time();
+  context_.io.record_tick_delay(TickStage::kStarted, tick_start_delay_);
+  runner_.start_frame(term_, replica_.get_tick_time(runner_.get_tick() + 2) <= now, crashes);
+}
+
+Status PrimaryPipeline::finish_tick() {
   const int tick_rate = runner_.get_match().get_spec().tick_rate;
-  const bool is_catching_up = replica_.get_tick_time(runner_.get_tick() + 2) <= now;
-  TICKWIRE_RETURN_IF_ERROR(runner_.produce_frame(term_, is_catching_up));
+  TICKWIRE_RETURN_IF_ERROR(runner_.finish_frame(term_));
   const Frame& frame = runner_.get_frame();
-  const FrameFlags flags{.has_events = !frame.events.empty(), .is_last = frame.is_last};
-  runner_.get_journal().append_frame(runner_.get_frame_bytes(), flags.has_events || flags.is_last);
-  replica_.append_frame(runner_.get_frame_bytes(), flags, runner_.get_hints(), now);
+  append_produced_frame();
   if (runner_.get_frame_kind_policy().lacks_full_state(frame)) {
-    replica_.refuse_full_state(now);
+    replica_.refuse_full_state(context_.get_now());
   }
   const bool is_snapshot_required =
-      tick_rate <= kMinSnapshotRate && delay < get_tick_offset(kMaxLateSnapshotCount, tick_rate);
+      tick_rate <= kMinSnapshotRate &&
+      tick_start_delay_ < get_tick_offset(kMaxLateSnapshotCount, tick_rate);
   is_encode_pending_ =
-      !(is_catching_up || context_.has_tick_backlog) || is_snapshot_required || flags.is_last;
-  tick_start_time_ = now;
+      !(frame.is_catching_up || context_.has_tick_backlog) || is_snapshot_required || frame.is_last;
   is_tick_running_ = true;
   return {};
+}
+
+void PrimaryPipeline::append_abort_frame(MatchAbort abort) {
+  is_tick_running_ = is_encode_pending_ = false;
+  runner_.produce_abort_frame(term_, std::move(abort));
+  append_produced_frame();
+}
+
+void PrimaryPipeline::append_produced_frame() {
+  const ByteSpan bytes = runner_.get_frame_bytes();
+  const FrameHeader header = peek_frame(bytes).value_or(FrameHeader());
+  runner_.get_journal().append_frame(bytes, header.is_urgent());
+  replica_.append_frame(bytes, {header.is_urgent(), header.is_last}, runner_.get_hints(),
+                        context_.get_now());
 }
 
 void PrimaryPipeline::record_tick_end() {
@@ -111,11 +136,11 @@ void PrimaryPipeline::release_output() {
   released_event_count_ = count_events_through(saved_tick);
   is_release_pending_ = false;
   runner_.get_sessions().release(replicated_tick, saved_tick, context_.get_now());
-  runner_.get_backend_queue().confirm_requests(replicated_tick);
+  runner_.get_backend_queue().confirm_requests(saved_tick);
 }
 
 bool PrimaryPipeline::is_replicating() const {
-  // A match whose end is saved has no more frames to replicate, and only waits for the store.
+  // A match whose end is saved has no more frames to replicate, and only waits for the voters.
   return is_leading() &&
          (context_.get_now() - last_replication_time_ <= kMaxReplicationSilence ||
           (runner_.get_match().is_over() && replica_.get_saved_tick() == runner_.get_tick()));

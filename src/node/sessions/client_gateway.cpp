@@ -7,6 +7,8 @@
 namespace tickwire {
 namespace {
 
+constexpr int kMaxFloodScore = 128;
+
 void send_new_challenge(GatewayState& state, const Address& source, SessionNonce nonce,
                         TimePoint now) {
   send_challenge({nonce, state.cookie_signer.issue_cookie(source, nonce, now)}, source,
@@ -19,7 +21,7 @@ DatagramFault handle_hello(GatewayState& state, const Address& source, ByteSpan 
   if (!hello) {
     return DatagramFault::kMalformed;
   }
-  if (hello->version == kProtocolVersion) {
+  if (hello->version >= kOldestProtocolVersion && hello->version <= kProtocolVersion) {
     send_new_challenge(state, source, hello->nonce, now);
   } else {
     send_rejection({hello->nonce, DisconnectReason::kProtocolMismatch}, source,
@@ -29,8 +31,8 @@ DatagramFault handle_hello(GatewayState& state, const Address& source, ByteSpan 
 }
 
 void route_join_request(GatewayState& state, JoinRequest request, TimePoint now) {
-  // A worker can also hold a stale replica, or the spare of a creator that will lose.
-  const auto [first, last] = state.matches.equal_range(request.claims.match_id);
+  // A worker can also hold a stale replica.
+  const auto [first, last] = state.matches.equal_range(request.get_match_key());
   if (first != last) {
     const auto get_progress = [](const auto& entry) { return entry.second->get_progress(); };
     std::ranges::max_element(first, last, {}, get_progress)
@@ -178,6 +180,9 @@ void ClientGateway::handle_datagram(const Address& source, std::span<std::byte> 
     fault = handle_connect(*state_, source, datagram, now);
   }
   state_->count_fault(fault);
+  const bool is_of_session = type == PacketType::kClientData && fault == DatagramFault::kNone;
+  state_->flood_score =
+      std::clamp(state_->flood_score + (is_of_session ? -1 : 1), 0, kMaxFloodScore);
 }
 
 // No datagram deletes a session: only ticks do.
@@ -198,6 +203,8 @@ void ClientGateway::handle_datagrams(std::span<const ReceivedDatagram> datagrams
 
 TimePoint ClientGateway::get_session_receive_time() const { return state_->session_receive_time; }
 
+bool ClientGateway::is_flooded() const { return state_->flood_score > kMaxFloodScore / 2; }
+
 void ClientGateway::set_highly_loaded(bool is_highly_loaded) {
   state_->is_highly_loaded = is_highly_loaded;
 }
@@ -212,8 +219,8 @@ void ClientGateway::set_keyring(std::shared_ptr<const Keyring> keyring) {
 
 void ClientGateway::set_join_filter(JoinFilter filter) { state_->join_filter = std::move(filter); }
 
-void ClientGateway::set_match_locator(MatchLocator locator) {
-  state_->referrals.set_locator(std::move(locator));
+void ClientGateway::set_location_lookup(LocationLookup lookup) {
+  state_->referrals.set_lookup(std::move(lookup));
 }
 
 const GatewayStats& ClientGateway::get_stats() const { return state_->stats; }

@@ -52,12 +52,13 @@ struct GatewayState {
   bool is_congested = false;
   IpAddress arrival_ip{};  // The local address of the datagram that is being handled.
   GatewayStats stats;
+  int flood_score = 0;  // Rises with each datagram that no session accepts, and falls with others.
   TimePoint session_receive_time = TimePoint::min();
   ScratchBuffers scratch;
 
   // Both are only searched, so their order has no effect.
   tsl::robin_map<ConnectionId, Session*> sessions;
-  std::multimap<std::string, SessionTable*, std::less<>> matches;
+  std::multimap<TokenMatchKey, SessionTable*> matches;
 
   ReferralService referrals;
   CookieSigner cookie_signer;

@@ -39,12 +39,24 @@ class MatchSessions::Implementation {
     history.finish_step(match.get_world());
   }
 
+  void repeat_recent_events(TimePoint now) {
+    context.event_repeat_time = kNever;
+    for (const std::unique_ptr<Session>& session : table.get_sessions()) {
+      if (session && context.is_primary()) {
+        session->repeat_recent_events(now);
+      }
+    }
+  }
+
   // Returns false if all repeats have been sent.
   bool repeat_final_snapshot(TimePoint now) {
     if (final_snapshot_count == kFinalSnapshotRepeatCount) {
       return false;
     }
     ++final_snapshot_count;
+    if (is_encoding_paused) {
+      return true;
+    }
     for (const std::unique_ptr<Session>& session : table.get_sessions()) {
       if (session) {
         session->allow_repeated_snapshot();
@@ -55,7 +67,7 @@ class MatchSessions::Implementation {
     return true;
   }
 
-  // No tick repeats lost datagrams between the last frame and `close`, which waits for the store.
+  // No tick repeats lost datagrams between the last frame and `close`, which waits for the voters.
   void repeat_final_output(TimePoint now) {
     if (!context.is_primary()) {
       closing_time = kNever;
@@ -101,6 +113,7 @@ class MatchSessions::Implementation {
   DisconnectReason closing_reason = DisconnectReason::kNone;
   TimePoint closing_time = kNever;
   int final_snapshot_count = 0;
+  bool is_encoding_paused = false;
 };
 
 MatchSessions::MatchSessions(ClientGateway& gateway, const Match& match, ReplicaId replica_id,
@@ -146,6 +159,12 @@ void MatchSessions::fill_frame(Frame& frame, TimePoint now) {
 
 void MatchSessions::prepare_tick() {
   implementation_->history.begin_step(implementation_->context.match.get_world());
+}
+
+TickHistory& MatchSessions::get_history() { return implementation_->history; }
+
+void MatchSessions::set_encoding_paused(bool is_paused) {
+  implementation_->is_encoding_paused = is_paused;
 }
 
 void MatchSessions::record_tick(TimePoint now) {
@@ -211,10 +230,15 @@ void MatchSessions::assume_hinted_progress() {
   }
 }
 
-TimePoint MatchSessions::get_next_deadline() const { return implementation_->closing_time; }
+TimePoint MatchSessions::get_next_deadline() const {
+  return std::min(implementation_->closing_time, implementation_->context.event_repeat_time);
+}
 
 void MatchSessions::handle_timeout(TimePoint now) {
   Implementation& self = *implementation_;
+  if (now >= self.context.event_repeat_time) {
+    self.repeat_recent_events(now);
+  }
   if (now < self.closing_time) {
     return;
   }

@@ -50,7 +50,8 @@ std::optional<PlayerIndex> find_free_seat(const SeatTable& seats, const Frame& f
 
 SessionTable::SessionTable(SessionContext& context, TimePoint now)
     : context_(context), join_ticks_(context.seats.get_seats().size()) {
-  context_.gateway.matches.emplace(context_.match.get_spec().match_id, this);
+  const MatchSpec& spec = context_.match.get_spec();
+  context_.gateway.matches.emplace(TokenMatchKey{spec.match_id, spec.identity.incarnation}, this);
   create_sessions(now);
 }
 
@@ -111,8 +112,10 @@ void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
       pending_joins_.push_back({std::move(request), seat.has_value()});
       return;
     }
-    // A successor of this primary may have freed a seat. The client repeats its request.
-    if (reason == DisconnectReason::kMatchFull && !poll_leadership(now)) {
+    // A successor of this primary may have freed a seat, or may lack the kick. The client repeats
+    // its request.
+    if ((reason == DisconnectReason::kMatchFull || reason == DisconnectReason::kKicked) &&
+        !poll_leadership(now)) {
       return;
     }
     refusal = {request.identity.nonce, request.identity.token_id, reason};
@@ -271,6 +274,10 @@ DisconnectReason SessionTable::check_token(const JoinRequest& request) const {
   if (context_.seats.is_token_used(request.identity.token_id)) {
     return DisconnectReason::kTokenAlreadyUsed;
   }
+  if (context_.seats.find_kick(request.claims.player_id) >
+      FramePosition{request.claims.issue_term, request.claims.issue_tick}) {
+    return DisconnectReason::kKicked;
+  }
   return context_.seats.is_expiry_evicted(request.claims.expiry_time)
              ? DisconnectReason::kTokenExpired
              : DisconnectReason::kNone;
@@ -340,7 +347,8 @@ void SessionTable::fill_frame(Frame& frame, TimePoint now) {
 // A join that finds its seat changed in the meantime is dropped, and its next repeat is judged
 // anew.
 void SessionTable::add_joins(Frame& frame) {
-  for (const auto& [request, is_rejoin] : pending_joins_) {
+  for (auto& [request, is_rejoin, is_considered] : pending_joins_) {
+    is_considered = true;
     const std::optional<PlayerIndex> player =
         is_rejoin ? context_.seats.find_player(request.claims.player_id)
                   : find_free_seat(context_.seats, frame, request.claims.is_spectator);
@@ -394,9 +402,12 @@ void SessionTable::follow_seats(TimePoint now) {
   for (PendingJoin& join : pending_joins_) {
     if (Session* const session = find_session(join.request.identity)) {
       session->handle_join_request(std::move(join.request), now);
+      join.is_considered = true;
     }
   }
-  pending_joins_.clear();
+  std::erase_if(pending_joins_, [&](const PendingJoin& join) {
+    return join.is_considered || !context_.is_primary();
+  });
 }
 
 void SessionTable::create_sessions(TimePoint now) {

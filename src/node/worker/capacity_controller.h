@@ -1,6 +1,7 @@
 // Gathers the inputs of the capacity policy on one worker, and carries out its plan.
 #pragma once
 
+#include "node/placement/placement_calls.h"
 #include "node/worker/load_balancer.h"
 #include "node/worker/peer_prober.h"
 
@@ -10,12 +11,14 @@ class CapacityController {
  public:
   // All arguments must outlive the controller.
   CapacityController(WorkerContext& context, const HostedMatches& matches,
-                     const WorkerDirectory& directory, ClientGateway& gateway);
+                     DirectoryClient& directory, ClientGateway& gateway);
 
   // Call every CostModel::kUpdateInterval unless `is_idle`.
   void update();
   // Call when a replica has been added, so that a burst of requests cannot overshoot.
   void update_demand();
+  // Call with false while the worker takes no new matches.
+  void set_accepting(bool is_accepting);
   // Call before each tick. Reacts to late ticks and network queues sooner than `update` would.
   void prepare_tick(TimePoint scheduled_time, int tick_rate);
 
@@ -38,7 +41,6 @@ class CapacityController {
   [[nodiscard]] const CostModel& get_cost_model() const { return costs_; }
   PeerProber& get_prober() { return prober_; }
   [[nodiscard]] const PeerProber& get_prober() const { return prober_; }
-  LoadBalancer& get_balancer() { return balancer_; }
 
  private:
   [[nodiscard]] Demand get_demand(const ReplicaDescription& replica) const;
@@ -48,19 +50,24 @@ class CapacityController {
   [[nodiscard]] bool can_fit_without_expired_costs(const Demand& demand,
                                                    double Headroom::* headroom) const;
   bool admit_demand(const Demand& demand, double Headroom::* headroom);
+  void discard_costs_of_other_settings(const MatchSpec& spec);
+  void discard_expired_costs(double peer_snapshot_cost);
   void hold_minimum_rate();
+  [[nodiscard]] LoadLevel get_load_level() const;
   void update_plan();
   void report_rate_change();
 
   WorkerContext& context_;
   const HostedMatches& matches_;
-  const WorkerDirectory& directory_;
+  DirectoryClient& directory_;
   ClientGateway& gateway_;
   CostModel costs_;
   CapacityInput input_;
   CapacityPlan plan_;
   PeerProber prober_;
   LoadBalancer balancer_;
+  bool is_accepting_ = true;
+  std::deque<Bytes> recent_settings_;  // Of the last primaries that were admitted.
   TimePoint earliest_raise_time_ = TimePoint::min();
   TimePoint backlog_start_time_ = kNever;           // Every tick since then has started late.
   TimePoint creation_end_time_ = TimePoint::min();  // Of the one-time work of all creations.

@@ -5,7 +5,6 @@
 
 #include "node/capacity/cost_model.h"
 #include "node/capacity/peer_cost_window.h"
-#include "node/control/worker_directory.h"
 #include "node/replica/replica_list.h"
 
 namespace tickwire {
@@ -17,8 +16,7 @@ namespace tickwire {
 class PeerProber {
  public:
   // Serves the probes of other workers. All arguments must outlive the prober.
-  PeerProber(WorkerContext& context, const HostedMatches& matches, const WorkerDirectory& directory,
-             CostModel& costs);
+  PeerProber(WorkerContext& context, const HostedMatches& matches, CostModel& costs);
 
   // Returns when `start_round` is due: never without a match.
   [[nodiscard]] TimePoint get_next_round_time() const {
@@ -53,14 +51,14 @@ class PeerProber {
 
   WorkerContext& context_;
   const HostedMatches& matches_;
-  const WorkerDirectory& directory_;
   CostModel& costs_;
   PeerCostWindow snapshot_costs_;
   Random random_;
-  TimePoint round_time_;              // The scheduled start of the next round.
-  bool is_suspected_ = false;         // When that round was scheduled.
-  Duration simulation_time_{};        // Of all steps.
-  Duration round_simulation_time_{};  // The part of that before `round_time_`.
+  TimePoint round_time_;                  // The scheduled start of the next round.
+  bool were_rounds_overlapping_ = false;  // The last round took longer than a short interval.
+  bool is_suspected_ = false;             // When that round was scheduled.
+  Duration simulation_time_{};            // Of all steps.
+  Duration round_simulation_time_{};      // The part of that before `round_time_`.
   std::optional<Duration> reported_latency_;
   std::optional<Duration> peer_latency_;  // The last one that any peer has reported.
   Duration mean_latency_{};

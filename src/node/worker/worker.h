@@ -1,20 +1,15 @@
-// One worker's share of a node: its match replicas, their clients and the control plane.
+// One worker's share of a node: its match replicas, their clients, and its voters.
 #pragma once
 
 #include <memory>
 
 #include "common/received_datagram.h"
-#include "node/services/control.h"
 #include "node/services/worker_io.h"
 #include "node/services/worker_options.h"
 #include "node/services/worker_stats.h"
 #include "tickwire/game.h"
 
 namespace tickwire {
-
-inline Status make_stopping_error() {
-  return {StatusCode::kUnavailable, "the node is stopping; use another"};
-}
 
 // Performs no I/O and reads no clock. `now` must not decrease between calls. Not thread-safe.
 //
@@ -30,14 +25,16 @@ class Worker {
   // Both may overwrite the datagrams' bytes.
   void handle_client_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now);
   void handle_peer_datagram(const Address& source, std::span<std::byte> datagram, TimePoint now);
-  void handle_store_response(std::uint64_t attempt_id, const StoreResponse& response,
+  void handle_store_response(std::uint64_t request_id, Result<StoreResponse> response,
                              TimePoint now);
+  // Delivers a message of this node's control plane.
+  void handle_local_message(const LocalMessage& message, TimePoint now);
   void handle_journal_progress(const JournalProgress& progress, TimePoint now);
   void handle_archive_completion(std::uint64_t task_id, TimePoint now);
   void handle_background_completion(std::uint64_t task_id, TimePoint now);
-  // Answered exactly once, through WorkerIo::complete_control_request: within 5 s, except for a
-  // creation whose game is loading.
-  void handle_control_request(std::uint64_t request_id, ControlRequest request, TimePoint now);
+  // Call when the process that WorkerIo::start_game_process has started as `id` may have answered
+  // or ended.
+  void handle_game_activity(std::uint64_t id, TimePoint now);
 
   // Runs the most urgent task that is due, such as one match tick. Returns false if none was due.
   bool run_next_task(TimePoint now);
@@ -46,6 +43,9 @@ class Worker {
   // True if client datagrams can wait until something else wakes the driver. The worker then has
   // only standbys, which all their clients have reached, and every frame wakes it.
   [[nodiscard]] bool can_defer_client_input() const;
+  // True if a driver that has read client datagrams for `read_time` must serve peers and due tasks
+  // before it continues, because a flood would otherwise make this machine look slow.
+  [[nodiscard]] bool must_pause_client_input(Duration read_time) const;
   // Reports time that the driver spent not waiting. It is the measure of the worker's load.
   // `client_input_time` is the part of it in which client datagrams were read and handled.
   void record_busy_time(Duration duration, Duration client_input_time);
@@ -55,28 +55,9 @@ class Worker {
   void start_cordon(TimePoint now);
   // Moves every replica to other nodes, and then stops.
   void start_drain(TimePoint now);
-  // True while the worker is registered and has the keys of its peers, until a drain or cordon.
-  [[nodiscard]] bool is_ready() const;
-  // True once a drain or cordon waits only for the requests in progress. The driver then gives new
-  // requests to the node's other workers, or answers them with `make_stopping_error`.
-  [[nodiscard]] bool is_stopping() const;
-  // True once a drain or cordon is complete.
+  // True once a drain or cordon has left this worker without replicas and voters. It accepts no
+  // further one, but still answers its peers, so keep driving it until the node exits.
   [[nodiscard]] bool is_stopped() const;
-
-  // Call these on this worker's thread, from a signal handler that has interrupted the game inside
-  // `run_next_task`, and then send the peer output. The first tells the standbys which match and
-  // player were executing when the game crashed or was given up. The second keeps that match from
-  // failing over before then.
-  void send_crash_notice();
-  void send_stall_notice();
-  // Call on each worker's thread when the process crashes, send the peer output, and never pass
-  // this worker another datagram. It lets each match survive the loss of one more replica. It
-  // allocates for a peer that this worker has not sent to.
-  void send_exit_notice();
-  // Call when a task of BackgroundWork::kGameLoad or kGameRestore has crashed, some milliseconds
-  // before the process ends. Fails the creation of that match, or has the next primary abort it, so
-  // that no other node crashes.
-  void handle_background_crash(std::uint64_t task_id);
 
   [[nodiscard]] WorkerStats get_stats() const;
 

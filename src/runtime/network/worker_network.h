@@ -13,7 +13,8 @@ inline constexpr Duration kClientPollInterval = 4ms;
 
 class WorkerNetwork {
  public:
-  // `peer_filter` is null without fault injection.
+  // `client_channel` is null for the control plane, which must then call no function that sends to
+  // or receives from clients. `peer_filter` is null without fault injection.
   WorkerNetwork(std::unique_ptr<DatagramChannel> client_channel, UdpSocket peer_socket,
                 std::unique_ptr<PeerInputFilter> peer_filter);
 
@@ -37,11 +38,12 @@ class WorkerNetwork {
   struct Readiness {
     bool has_peer_input = true;
     bool has_client_input = true;
+    bool has_game_activity = false;
   };
   // Waits for input, for `deadline`, or for a notification of `wakeup`, which it consumes. If
   // `defers_client_input`, client datagrams do not end the wait.
   Readiness wait_for_input(TimePoint now, TimePoint deadline, const WakeupEvent& wakeup,
-                           bool defers_client_input = false);
+                           bool defers_client_input = false, int game_descriptor = -1);
 
   [[nodiscard]] TrafficCounters get_client_traffic() const;
   [[nodiscard]] TrafficCounters get_peer_traffic() const;

@@ -17,7 +17,7 @@ void add_effect(const Fault& fault, NodeConditions& conditions) {
   conditions.blocks_client_output |= is_any_of(kIsolate, kIsolateFromClients, kIsolateOutbound);
   conditions.is_partitioned |= is_any_of(kPartition);
   conditions.is_partitioned_from_peers |= is_any_of(kPartitionPeers);
-  conditions.blocks_store |= is_any_of(kIsolateFromEtcd);
+  conditions.blocks_store |= is_any_of(kIsolateFromStore);
   conditions.is_disk_full |= is_any_of(kDiskFull);
   if (fault.action == kSlowDisk) {
     conditions.fsync_delay = std::max(conditions.fsync_delay, from_milliseconds(fault.delay_ms));
@@ -55,8 +55,8 @@ ClusterFaults::ClusterFaults(const ClusterSection& cluster, ScenarioHost& host, 
     : cluster_(cluster),
       host_(host),
       timers_(timers),
-      nodes_(cluster.node_count),
-      store_members_(cluster.etcd_member_count) {}
+      nodes_(cluster.get_total_node_count()),
+      store_members_(cluster.store_member_count) {}
 
 bool ClusterFaults::start_node_fault(int node_index, const Fault& fault, TimePoint end_time) {
   Node& node = nodes_.at(node_index);
@@ -81,7 +81,7 @@ void ClusterFaults::start_store_fault(int member_index, const Fault& fault, Time
   timers_.run_at(end_time, [this, member_index] { update_store_member(member_index); });
 }
 
-bool ClusterFaults::handle_node_exit(int node_index, TimePoint restart_time) {
+bool ClusterFaults::handle_node_exit(int node_index) {
   Node& node = nodes_.at(node_index);
   if (node.stop_action && is_kill(*node.stop_action)) {
     return false;
@@ -92,7 +92,7 @@ bool ClusterFaults::handle_node_exit(int node_index, TimePoint restart_time) {
         {{.action = FaultAction::kKill}, TimeInterval::of_instant(timers_.get_now())});
     return false;
   }
-  add_node_fault(node_index, {.action = FaultAction::kKill}, restart_time);
+  add_node_fault(node_index, {.action = FaultAction::kKill}, kNever);
   return true;
 }
 
@@ -113,26 +113,11 @@ bool ClusterFaults::is_serving(int node_index) const {
   });
 }
 
-bool ClusterFaults::had_store_majority(const TimeInterval& interval) const {
-  // The number of members that are down is greatest at the start of some fault.
-  for (const StoreMember& member : store_members_) {
-    for (const AppliedFault& applied : member.faults) {
-      const TimeInterval overlap = applied.interval.intersect(interval);
-      const auto down_count = std::ranges::count_if(store_members_, [&](const StoreMember& other) {
-        return has_fault_during(other.faults, TimeInterval::of_instant(overlap.start));
-      });
-      if (!overlap.is_empty() && 2 * down_count > cluster_.etcd_member_count) {
-        return false;
-      }
-    }
-  }
-  return !interval.overlaps_any(store_alarms_);
-}
-
 bool ClusterFaults::had_store_fault(const TimeInterval& interval) const {
-  return std::ranges::any_of(store_members_, [&](const StoreMember& member) {
-    return has_fault_during(member.faults, interval);
-  });
+  return interval.overlaps_any(full_store_intervals_) ||
+         std::ranges::any_of(store_members_, [&](const StoreMember& member) {
+           return has_fault_during(member.faults, interval);
+         });
 }
 
 int ClusterFaults::count_healthy_machines(
@@ -159,6 +144,8 @@ void ClusterFaults::add_node_fault(int node_index, const Fault& fault, TimePoint
   for (AppliedFault& earlier : node.faults) {
     if (is_kill(fault.action) && earlier.fault.action == FaultAction::kPause) {
       earlier.interval.end = std::min(earlier.interval.end, now);
+    } else if (is_kill(fault.action) && earlier.fault.action == FaultAction::kDrain) {
+      end_time = std::max(end_time, earlier.interval.end);  // The node restarts only then.
     }
   }
   node.faults.push_back({fault, {now, end_time}});

@@ -115,6 +115,7 @@ std::vector<std::optional<std::uint64_t>> read_divergence_counts(const ExternalN
 
 Scenario adapt_scenario(Scenario scenario, const ExternalNodes& nodes,
                         const ExternalRunOptions& options) {
+  scenario.cluster.witness_node_count = 0;
   scenario.cluster.node_count = static_cast<int>(nodes.names.size());
   std::erase_if(scenario.faults, [&](const Fault& fault) {
     const bool needs_cluster = has_targets(fault.action) || needs_simulator(fault.action);
@@ -123,8 +124,7 @@ Scenario adapt_scenario(Scenario scenario, const ExternalNodes& nodes,
           fmt::format("skipping the fault \"{}\" at {} s: the cluster is external",
                       to_string(fault.action), fault.at_s));
     }
-    return needs_cluster ||
-           (fault.action == FaultAction::kGameCrash && options.director.shard_index != 0);
+    return needs_cluster || (is_game_fault(fault.action) && options.director.shard_index != 0);
   });
   return scenario;
 }

@@ -4,15 +4,12 @@
 
 #include <numeric>
 
-#include "scenario/check/known_issue.h"
 #include "test_support/fault_commands.h"
 
 namespace tickwire {
 namespace {
 
 constexpr Duration kClientFaultTimeout = 1500ms;
-// A standby that cannot act for this long around a crash may miss the crash notice.
-constexpr Duration kCrashNoticeTime = 500ms;
 constexpr Duration kSpectatorDelay = 1s;
 constexpr std::size_t kMaxNamedNodeCount = 4;
 
@@ -52,11 +49,13 @@ void FaultSchedule::handle_node_event(int node_index, const NodeEvent& event) {
       start_fault(*fault, node_index);
     }
   }
-  if (event.kind == NodeEventKind::kPrimaryChanged) {
-    if (const auto match = std::ranges::find(state_.matches, event.match_id, &TrackedMatch::id);
-        match != state_.matches.end()) {
-      handle_promotion(*match, node_index);
-    }
+  if (event.kind != NodeEventKind::kPrimaryChanged && event.kind != NodeEventKind::kGameCrashed) {
+    return;
+  }
+  if (const auto match = std::ranges::find(state_.matches, event.match_id, &TrackedMatch::id);
+      match != state_.matches.end()) {
+    event.kind == NodeEventKind::kPrimaryChanged ? handle_promotion(*match, node_index)
+                                                 : handle_game_crash(*match, event);
   }
 }
 
@@ -79,21 +78,12 @@ void FaultSchedule::handle_promotion(TrackedMatch& match, int node_index) {
 }
 
 void FaultSchedule::handle_node_exit(int node_index) {
-  const TimePoint restart_time =
-      last_game_crash_ == nullptr ? kNever : get_end_time(*last_game_crash_);
-  if (!state_.faults.handle_node_exit(node_index, restart_time)) {
+  if (!state_.faults.handle_node_exit(node_index)) {
     return;
   }
-  if (pending_game_crash_count_ > 0) {
-    --pending_game_crash_count_;
-  } else {
-    state_.record.failures.push_back(
-        mark_known_issue(may_have_lost_crash_notice() ? "CrashOfACutOffPrimaryCostsOneNode" : "",
-                         fmt::format("{} exited {:.3f} s after the start, and no fault explains it",
-                                     state_.host.get_node_name(node_index),
-                                     to_seconds(state_.get_now() - state_.start_time))));
-  }
-  last_exit_time_ = state_.get_now();
+  state_.record.failures.push_back(fmt::format(
+      "{} exited {:.3f} s after the start, and no fault explains it",
+      state_.host.get_node_name(node_index), to_seconds(state_.get_now() - state_.start_time)));
   for (TrackedMatch& match : state_.matches) {
     if (is_running(match) && match.primary_node == node_index) {
       handle_primary_fault(match, {.action = FaultAction::kKill});
@@ -101,12 +91,13 @@ void FaultSchedule::handle_node_exit(int node_index) {
   }
 }
 
-// One crashing input may take one node, because the next primary evicts the player. It takes
-// another if a fault at the time of that exit kept the crash notice from the next primary.
-bool FaultSchedule::may_have_lost_crash_notice() const {
-  return last_game_crash_ != nullptr && last_exit_time_ &&
-         TimeInterval{*last_exit_time_ - kCrashNoticeTime, *last_exit_time_ + kCrashNoticeTime}
-             .overlaps_any(replica_fault_intervals_);
+void FaultSchedule::handle_game_crash(TrackedMatch& match, const NodeEvent& event) {
+  if (!crashing_match_ids_.contains(match.id)) {
+    state_.record.failures.push_back(
+        fmt::format("the game of {} crashed {:.3f} s after the start, and no fault explains it: {}",
+                    match.id, to_seconds(state_.get_now() - state_.start_time), event.detail));
+  }
+  handle_primary_fault(match, {.action = FaultAction::kDrain});  // Both end in a handover.
 }
 
 void FaultSchedule::schedule_fault(const Fault& fault, TimePoint time) {
@@ -145,7 +136,7 @@ std::string FaultSchedule::start_cluster_fault(const Fault& fault,
   std::vector<std::string> store_names;
   for (const int member : targets.store_members) {
     state_.faults.start_store_fault(member, fault, end_time);
-    store_names.push_back(fmt::format("etcd member {}", member));
+    store_names.push_back(fmt::format("store member {}", member));
   }
   std::vector<std::string> names;
   std::set<int> hit_nodes;
@@ -153,9 +144,6 @@ std::string FaultSchedule::start_cluster_fault(const Fault& fault,
     if (state_.faults.start_node_fault(node, fault, end_time)) {
       names.push_back(state_.host.get_node_name(node));
       hit_nodes.insert(node);
-      if (disables_replicas(fault, state_.scenario)) {
-        replica_fault_intervals_.push_back({state_.get_now(), end_time});
-      }
     }
   }
   for (TrackedMatch& match : state_.matches) {
@@ -221,9 +209,15 @@ std::string FaultSchedule::start_match_fault(const Fault& fault) {
     return {};
   }
   state_.clients[*player].crashes_game = true;
-  last_game_crash_ = &fault;
-  ++pending_game_crash_count_;
-  roster_.send_command(*player, CrashGame{});
+  crashing_match_ids_.insert(match->id);
+  GameFault game_fault =
+      fault.action == FaultAction::kGameKill ? GameFault::kKill : GameFault::kCrash;
+  if (fault.action == FaultAction::kGameHang) {  // The node reports it only after the tick timeout.
+    game_fault = GameFault::kHang;
+    roster_.exclude_match(*match, {state_.get_now(), state_.get_now() + kPrimaryFaultTimeout});
+    match->stall_fault_times.push_back(state_.get_now());
+  }
+  roster_.send_command(*player, CrashGame{game_fault});
   return state_.clients[*player].start.player_id;
 }
 
@@ -238,20 +232,12 @@ std::string FaultSchedule::start_simulated_fault(const Fault& fault) {
   const TimePoint end_time = get_end_time(fault);
   state_.host.start_simulated_fault(fault.action, first_match->id, end_time);
   switch (fault.action) {
+    case FaultAction::kStoreFull:
+      state_.faults.record_full_store({now, end_time});
+      [[fallthrough]];
     case FaultAction::kDeleteAllKeys:
-      for (TrackedMatch& match : state_.matches) {
-        match.record_deletion_times.push_back(now);
-      }
-      return "etcd";
-    case FaultAction::kRestoreEtcd:
-      state_.store_restore_times.push_back(end_time);
-      return "etcd";
-    case FaultAction::kEtcdAlarm:
-      state_.faults.record_store_alarm({now, end_time});
-      return "etcd";
-    case FaultAction::kDeleteRecord:
-      first_match->record_deletion_times.push_back(now);
-      break;
+    case FaultAction::kRestoreStore:
+      return "store";
     case FaultAction::kEndMatch:
       matches_.request_end(*first_match);
       break;
@@ -275,7 +261,7 @@ void FaultSchedule::start_join_storm(const Fault& fault) {
 void FaultSchedule::add_target(FaultTarget target, std::optional<int> trigger_node,
                                Targets& targets) {
   const ClusterSection& cluster = state_.scenario.cluster;
-  std::vector<int> all_nodes(cluster.node_count);
+  std::vector<int> all_nodes(cluster.get_total_node_count());
   std::iota(all_nodes.begin(), all_nodes.end(), 0);
   switch (target) {
     case FaultTarget::kPrimary:
@@ -291,22 +277,26 @@ void FaultSchedule::add_target(FaultTarget target, std::optional<int> trigger_no
       add_machine(is_candidate ? trigger_node : draw_node(standbys, targets), targets);
       break;
     }
+    case FaultTarget::kWitness:
+      add_machine(draw_node(list_witness_nodes(), targets), targets);
+      break;
     case FaultTarget::kRandomNode:
       add_machine(draw_node(all_nodes, targets), targets);
       break;
     case FaultTarget::kRandomZone: {
-      const int zone = cluster.get_zone_index(state_.random.draw_int(0, cluster.node_count - 1));
+      const int zone =
+          cluster.get_zone_index(state_.random.draw_int(0, cluster.get_total_node_count() - 1));
       std::erase_if(all_nodes, [&](int node) { return cluster.get_zone_index(node) != zone; });
       [[fallthrough]];
     }
     case FaultTarget::kAllNodes:
       targets.nodes.insert(all_nodes.begin(), all_nodes.end());
       break;
-    case FaultTarget::kEtcdLeader:
+    case FaultTarget::kStoreLeader:
       targets.store_members.insert(state_.host.find_store_leader());
       break;
-    case FaultTarget::kEtcdAll:
-      for (int member = 0; member < cluster.etcd_member_count; ++member) {
+    case FaultTarget::kStoreAll:
+      for (int member = 0; member < cluster.store_member_count; ++member) {
         targets.store_members.insert(member);
       }
       break;
@@ -315,7 +305,7 @@ void FaultSchedule::add_target(FaultTarget target, std::optional<int> trigger_no
 
 void FaultSchedule::add_machine(std::optional<int> node_index, Targets& targets) const {
   const ClusterSection& cluster = state_.scenario.cluster;
-  for (int node = 0; node_index && node < cluster.node_count; ++node) {
+  for (int node = 0; node_index && node < cluster.get_total_node_count(); ++node) {
     if (cluster.get_machine_index(node) == cluster.get_machine_index(*node_index)) {
       targets.nodes.insert(node);
     }
@@ -341,6 +331,18 @@ std::vector<int> FaultSchedule::list_standby_nodes() const {
       if (replica.node_index != match->primary_node) {
         nodes.push_back(replica.node_index);
       }
+    }
+  }
+  return nodes;
+}
+
+std::vector<int> FaultSchedule::list_witness_nodes() const {
+  std::vector<int> nodes;
+  const TrackedMatch* const match = state_.find_first_match();
+  if (match != nullptr && !state_.get_voter_history(*match).empty()) {
+    const ObservedVoters& observed = state_.get_voter_history(*match).back();
+    for (const PlacedReplica& witness : std::span(observed.voters).last(observed.witness_count)) {
+      nodes.push_back(witness.node_index);
     }
   }
   return nodes;

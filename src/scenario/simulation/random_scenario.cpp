@@ -57,6 +57,9 @@ class ScenarioGenerator {
     draw_partial_outage();
     draw_result_faults();
     draw_severe_fault();
+    draw_node_layout();
+    draw_witness_faults();
+    draw_store_use();
     return std::move(scenario_);
   }
 
@@ -89,14 +92,14 @@ class ScenarioGenerator {
     cluster.node_count = machine_count * cluster.nodes_per_machine;
     cluster.threads_per_node = choose<int>({{1, 9}, {2, 1}});
     cluster.zone_count = choose<int>({{1, 1}, {3, 1}});
-    cluster.etcd_member_count = choose<int>({{1, 1}, {3, 2}});
+    cluster.store_member_count = choose<int>({{1, 1}, {3, 2}});
     cluster.link_rtt_ms = draw_or_zero(0.7, choose<double>({{2, 1}, {30, 1}}));
     cluster.link_loss_percent = draw_or_zero(0.6, choose<double>({{2, 1}, {15, 1}}));
     SimulationSection& simulation = scenario_.simulation;
     simulation.link_jitter_ms = draw_or_zero(0.5, choose<double>({{1, 1}, {20, 1}}));
     simulation.clock_drift_ppm = draw_or_zero(0.5, 1000);
-    simulation.etcd_delay_ms = random_.draw_bool(0.4) ? draw_number(20, 150) : 0;
-    simulation.etcd_timeout_percent = draw_or_zero(0.4, 15);
+    simulation.store_delay_ms = random_.draw_bool(0.4) ? draw_number(20, 150) : 0;
+    simulation.store_timeout_percent = draw_or_zero(0.4, 15);
   }
 
   void draw_players() {
@@ -280,7 +283,8 @@ class ScenarioGenerator {
                                       draw_number(-0.5, 0.3));
   }
 
-  // Some isolations cut only the peers or only etcd, or etcd refuses writes during a fault.
+  // Some isolations cut only the peers or only the store, or the store refuses writes during a
+  // fault.
   void draw_partial_outage() {
     if (random_.draw_bool(0.85) || scenario_.simulation.extra_snapshot_cost_us > 0) {
       return;
@@ -289,18 +293,18 @@ class ScenarioGenerator {
       if (fault.action >= kIsolate && fault.action <= kIsolateInbound &&
           std::ranges::none_of(fault.targets, is_store_target)) {
         fault.action =
-            choose<FaultAction>({{fault.action, 1}, {kPartitionPeers, 2}, {kIsolateFromEtcd, 1}});
+            choose<FaultAction>({{fault.action, 1}, {kPartitionPeers, 2}, {kIsolateFromStore, 1}});
       }
     }
     if (random_.draw_bool(0.2)) {
       const double duration_s = draw_number(0.1, 6);
-      const Fault& alarm = add_timed_fault(kEtcdAlarm, draw_number(0, 1), duration_s);
-      scenario_.duration_s = std::max(scenario_.duration_s, alarm.duration_s);
+      const Fault& full_store = add_timed_fault(kStoreFull, draw_number(0, 1), duration_s);
+      scenario_.duration_s = std::max(scenario_.duration_s, full_store.duration_s);
     }
   }
 
   // The first match ends or aborts amid the other faults. While the backend reads and acknowledges
-  // its result, the holders fail or are partitioned, and etcd may lose data.
+  // its result, the holders fail or are partitioned, and the store may lose data.
   void draw_result_faults() {
     const SimulationSection& simulation = scenario_.simulation;
     if (random_.draw_bool(0.85) || simulation.extra_snapshot_cost_us > 0 ||
@@ -334,7 +338,7 @@ class ScenarioGenerator {
   }
 
   // Amid the other faults and in any cluster: a throttled link, a CPU that needs up to two ticks
-  // for one, or a long outage of etcd.
+  // for one, or a long outage of the store.
   void draw_severe_fault() {
     if (random_.draw_bool(0.97) || scenario_.simulation.extra_snapshot_cost_us > 0 ||
         scenario_.match.extra_tick_cost_us > 0) {
@@ -348,9 +352,63 @@ class ScenarioGenerator {
     } else if (action == kCpuOverload) {
       fault.delay_ms = std::round(draw_number(600, 2000) / scenario_.match.tick_rate);
     } else {
-      fault.targets = {kEtcdAll};
+      fault.targets = {kStoreAll};
     }
     scenario_.duration_s = std::max(scenario_.duration_s, fault.duration_s);
+  }
+
+  // Overload is sized for the workers that were drawn first.
+  void draw_node_layout() {
+    ClusterSection& cluster = scenario_.cluster;
+    if (scenario_.simulation.extra_snapshot_cost_us == 0) {
+      cluster.threads_per_node =
+          choose<int>({{cluster.threads_per_node, 5}, {2, 2}, {3, 2}, {8, 1}});
+    }
+    cluster.witness_node_count = choose<int>({{0, 3}, {1, 1}, {2, 1}});
+    if (cluster.witness_node_count > 0 && random_.draw_bool(0.3)) {
+      cluster.zone_count = 2;
+    }
+  }
+
+  // Witnesses fail shortly before or after other faults, or during the decisions that those cause.
+  void draw_witness_faults() {
+    if (scenario_.simulation.extra_snapshot_cost_us > 0) {
+      return;
+    }
+    for (int count = choose<int>({{0, 5}, {1, 3}, {2, 1}, {3, 1}}); count > 0; --count) {
+      const Fault cause = scenario_.faults[random_.draw_bits() % scenario_.faults.size()];
+      Fault fault{.at_s = cause.at_s, .targets = {kWitness}};
+      fault.action = choose<FaultAction>({{kKill, 4},
+                                          {kKillWipe, 1},
+                                          {kPowerLoss, 2},
+                                          {kPause, 4},
+                                          {kIsolateFromCluster, 2},
+                                          {kIsolateOutbound, 2},
+                                          {kIsolateInbound, 2},
+                                          {kDrain, 2},
+                                          {kDiskFull, 1}});
+      fault.duration_s = draw_fault_duration_s(fault);
+      if (random_.draw_bool(0.4)) {
+        fault.on = choose_trigger(cause);
+      } else {
+        fault.at_s = round_number(std::max(0.0, cause.at_s + draw_number(-0.4, 0.3)));
+      }
+      scenario_.faults.push_back(fault);
+    }
+  }
+
+  // Only a retained outbox file outlives a loss of the store's data, so such runs keep the default.
+  void draw_store_use() {
+    // A repeated creation without an id adds a match, for which a loaded cluster has no capacity.
+    scenario_.match.generated_ids = random_.draw_bool(0.4) &&
+                                    scenario_.match.extra_tick_cost_us == 0 &&
+                                    scenario_.simulation.extra_snapshot_cost_us == 0;
+    const auto loses_store_data = [](const Fault& fault) {
+      return fault.action >= kDeleteRecord && fault.action <= kRestoreStore;
+    };
+    if (random_.draw_bool(0.7) && std::ranges::none_of(scenario_.faults, loses_store_data)) {
+      scenario_.simulation.outbox_retention_s = 0;
+    }
   }
 
   double draw_egress_kbit_s() {
@@ -361,7 +419,7 @@ class ScenarioGenerator {
   void add_holder_fault(double time_s, double max_duration_s) {
     const auto action = choose<FaultAction>({{kPartitionPeers, 6},
                                              {kPartition, 2},
-                                             {kIsolateFromEtcd, 2},
+                                             {kIsolateFromStore, 2},
                                              {kKill, 3},
                                              {kPowerLoss, 2},
                                              {kKillWipe, 1},
@@ -379,13 +437,13 @@ class ScenarioGenerator {
 
   void add_store_data_loss(double time_s) {
     const auto action =
-        choose<FaultAction>({{kRestoreEtcd, 4}, {kDeleteRecord, 1}, {kDeleteAllKeys, 1}});
-    if (action != kRestoreEtcd) {
+        choose<FaultAction>({{kRestoreStore, 4}, {kDeleteRecord, 1}, {kDeleteAllKeys, 1}});
+    if (action != kRestoreStore) {
       add_timed_fault(action, time_s, 0);
       return;
     }
     const double backup_time_s = draw_number(0, time_s);
-    add_timed_fault(kRestoreEtcd, backup_time_s, round_number(time_s - backup_time_s + 0.1));
+    add_timed_fault(kRestoreStore, backup_time_s, round_number(time_s - backup_time_s + 0.1));
     if (random_.draw_bool(0.6)) {  // The runbook stops all nodes for a restore.
       add_timed_fault(kKill, time_s, 0.2).targets = {kAllNodes};
     }
@@ -492,8 +550,8 @@ class ScenarioGenerator {
                                 {kRandomNode, 10},
                                 {kRandomZone, 1},
                                 {kAllNodes, action == kPowerLoss ? 8 : 1},
-                                {kEtcdLeader, 10 * store_weight},
-                                {kEtcdAll, 3 * store_weight}});
+                                {kStoreLeader, 10 * store_weight},
+                                {kStoreAll, 3 * store_weight}});
   }
 
   // Most faults end close to a timeout of the protocol, so that the target returns while the others
@@ -522,6 +580,10 @@ class ScenarioGenerator {
       fault.count = random_.draw_int(1, 150);
     } else if (fault.action == kBlackout) {
       fault.duration_s = draw_number(0.05, 1);
+    } else if (fault.action == kGameCrash) {
+      // A further draw would change the rest of each seed's scenario.
+      constexpr std::array kGameFaults{kGameCrash, kGameKill, kGameHang};
+      fault.action = kGameFaults.at(scenario_.seed % kGameFaults.size());
     }
     scenario_.faults.push_back(fault);
   }

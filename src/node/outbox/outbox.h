@@ -1,0 +1,130 @@
+// Reconciles the store with this node's matches and outbox files. One loop serves the first upload,
+// a restart of the node and a restore of the store. docs/journals.md gives the rules.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "node/outbox/outbox_disk.h"
+#include "node/voting/voter_registry.h"
+
+namespace tickwire {
+
+// One per control plane.
+class Outbox {
+ public:
+  Outbox(ServiceContext& context, VoterRegistry& registry);
+
+  // Has the store confirm every file again.
+  void start_drain();
+  // True if the logs of earlier runs are recovered, and the store has confirmed every file and
+  // every final record. It is conclusive only once all workers have stopped.
+  [[nodiscard]] bool is_drained() const;
+  // True if this run cannot read data of earlier runs, which the store may therefore lack.
+  [[nodiscard]] bool has_unreadable_data() const { return has_unreadable_data_; }
+  [[nodiscard]] std::size_t get_file_count() const { return file_count_; }
+  // Counts the matches whose files or final record the store may lack.
+  [[nodiscard]] std::size_t get_pending_count() const { return pending_.size(); }
+  // The time at which the store last accepted pages or confirmed a pending match.
+  [[nodiscard]] TimePoint get_last_upload_time() const { return last_upload_time_; }
+
+ private:
+  // One incarnation.
+  struct Entry {
+    PublishedRecord record;  // The newest that this node knows.
+    std::vector<OutboxFile> files;
+    // The listed replicas that have used this data directory. True for those of earlier runs.
+    std::map<ReplicaId, bool> replicas;
+    std::optional<OutboxContent> content;  // Absent while `files` must be read.
+    // Increases with each change that a report in progress does not include.
+    std::uint64_t version = 0;
+    TimePoint report_time = kNever;
+    TimePoint upload_time = TimePoint::min();  // The earliest.
+    TimePoint deletion_time = kNever;          // The earliest.
+    TimePoint verification_time = kNever;      // The earliest.
+    Duration report_interval{};
+    std::optional<WallTime> first_report_time;
+    bool needs_content = false;  // The next report must describe the files.
+    bool has_outcome_file = false;
+    bool is_reported = false;
+    bool is_isolated = false;  // Its last batch was rejected, so it gets a request of its own.
+    bool is_repeated = false;  // By `repeat_all_reports`, and not confirmed since.
+    bool is_busy = false;      // A step below is in progress, and `schedule_` omits the entry.
+
+    [[nodiscard]] Incarnation get_incarnation() const { return record.config.incarnation; }
+    // The files are of an interrupted creation. A report would take the match id.
+    [[nodiscard]] bool is_unstarted() const;
+    [[nodiscard]] std::vector<ReplicaId> list_replicas_without_file(bool is_of_earlier_run) const;
+  };
+
+  void load_files(int attempt_number);
+  void add_listing(const OutboxListing& listing);
+  Entry& add_record(const PublishedRecord& record);
+  Entry& add_file(const OutboxFile& file);
+  void mark_changed(Entry& entry);
+  void handle_voter_change(const LocalMatch& match);
+  void handle_written_files(const OutboxFilesWritten& message);
+
+  // Does nothing if the entry's report is due earlier.
+  void schedule_report(Entry& entry, Duration delay);
+  void schedule_batch();
+  // For a store that has lost a confirmed result, or has entered recovery mode.
+  void repeat_all_reports();
+  // Limits the concurrent reads and uploads. Each `transfer` must end in `finish_transfer`.
+  void queue_transfer(std::function<void()> transfer);
+  void finish_transfer();
+
+  // The steps for an entry, in order. Each path ends in `finish_step`, or erases the entry.
+  void send_batch();
+  void read_content(Entry& entry, const std::shared_ptr<std::optional<JournalScan>>& scan);
+  void handle_receipt(Entry& entry, const MatchReceipt& receipt);
+  void upload_pages(Entry& entry, const CopySource& source, EventSequence first_event);
+  void fetch_record(Entry& entry);
+  void keep_files(Entry& entry, bool is_pruned);
+  void retain_files(Entry& entry, bool may_delete);
+  void delete_files(Entry& entry);
+  void finish_step(Entry& entry, Duration delay);
+
+  void mark_confirmed(Entry& entry);
+  void mark_newest(const Entry& entry);
+  void handle_recovery_time(WallTime time);
+  void start_pass();
+  // Tells the store whenever it has confirmed every entry since `pass_start_time_`.
+  void poll_pass();
+
+  [[nodiscard]] MatchReport make_report(const Entry& entry) const;
+  [[nodiscard]] bool is_live(const Entry& entry) const;
+  // Returns the delay of the entry's next periodic report.
+  Duration advance_report_interval(Entry& entry) const;
+  // Rounds `interval` down, so that the periodic reports of all entries share their requests.
+  [[nodiscard]] Duration get_period_delay(Duration interval) const;
+  // Returns the delay before the entries of the request are reported again, if it has failed.
+  Duration handle_store_status(const Status& status);
+  void report_event(NodeEventKind kind, const std::string& match_id, std::string detail);
+
+  ServiceContext& context_;
+  VoterRegistry& registry_;
+  std::map<Incarnation, Entry> entries_;
+  std::set<std::pair<TimePoint, Incarnation>> schedule_;
+  std::set<Incarnation> pending_;
+  // The entries that the store has confirmed last. A rollback loses these first.
+  std::deque<Incarnation> newest_;
+  TimePoint period_origin_;  // Periodic reports are a multiple of kLiveReportInterval after it.
+  std::size_t file_count_ = 0;
+  TimePoint last_upload_time_ = TimePoint::min();
+  std::set<Incarnation> unconfirmed_;  // In the current pass.
+  std::optional<TimePoint> pass_start_time_;
+  WallTime recovery_time_;                       // The newest in a receipt.
+  std::deque<std::function<void()>> transfers_;  // Those that have not started.
+  std::size_t transfer_count_ = 0;
+  std::size_t upload_bytes_ = kMaxUploadBytes / 2;
+  TimePoint batch_time_ = kNever;
+  TimePoint retry_time_ = TimePoint::min();
+  bool is_loaded_ = false;
+  bool is_reporting_ = false;
+  bool has_store_error_ = false;
+  bool has_unreadable_data_ = false;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,77 @@
+#include "node/requests/request_router.h"
+
+#include "node/requests/creation.h"
+#include "node/requests/forwarding.h"
+#include "node/requests/listing.h"
+#include "node/requests/match_resolution.h"
+#include "node/requests/spec_comparison.h"
+
+namespace tickwire {
+namespace {
+
+constexpr std::size_t kMaxOperationCount = 4096;
+
+std::optional<MatchLocation> to_location(const ResolvedMatch& match) {
+  if (match.state == ResolvedMatch::State::kUnknown) {
+    return std::nullopt;
+  }
+  if (match.state == ResolvedMatch::State::kAbsent) {
+    return MatchLocation{.refusal = DisconnectReason::kMatchNotFound};
+  }
+  // The members of a finished match may still have events for the client.
+  MatchLocation location{.replicas = get_members(match.record)};
+  if (match.record.is_final()) {
+    location.refusal = match.record.phase == MatchPhase::kEnded ? DisconnectReason::kMatchEnded
+                                                                : DisconnectReason::kMatchAborted;
+  }
+  return location;
+}
+
+}  // namespace
+
+RequestRouter::RequestRouter(ServiceContext& context, MatchLocator& locator)
+    : context_(context), locator_(locator), placer_(context) {
+  serve_spec_comparisons(context_);
+  context_.messages.subscribe<MatchLocationRequest>(
+      std::bind_front(&RequestRouter::locate_match, this));
+}
+
+void RequestRouter::handle_request(ControlRequest request, Callback<ControlResponse> respond) {
+  Status status = validate_control_request(request);
+  if (status.is_ok() && operation_count_ >= kMaxOperationCount) {
+    status = make_error(StatusCode::kResourceExhausted, "this node has {} requests in progress",
+                        operation_count_);
+  }
+  if (!status.is_ok()) {
+    respond({std::move(status)});
+    return;
+  }
+  ++operation_count_;
+  const auto operation = std::make_shared<Operation>(
+      context_, [this, respond = std::move(respond)](ControlResponse response) {
+        --operation_count_;
+        respond(std::move(response));
+      });
+  operation->schedule_timeout();
+  if (const auto* const matches = std::get_if<ListMatchesRequest>(&request)) {
+    list_matches(context_, *matches, operation);
+  } else if (const auto* const workers = std::get_if<ListWorkersRequest>(&request)) {
+    list_workers(context_, *workers, operation);
+  } else if (auto* const creation = std::get_if<CreateMatchRequest>(&request)) {
+    start_creation(context_, locator_, placer_, std::move(creation->spec), operation,
+                   [this] { return is_draining_; });
+  } else {
+    forward_request(context_, locator_, std::move(request), operation);
+  }
+}
+
+void RequestRouter::locate_match(const MatchLocationRequest& request) {
+  resolve_match(context_, locator_, {request.match_id, request.incarnation},
+                [this, request](const ResolvedMatch& match) {
+                  context_.messages.send_to_worker(
+                      request.worker_index,
+                      MatchLocationResponse{request.lookup_id, to_location(match)});
+                });
+}
+
+}  // namespace tickwire

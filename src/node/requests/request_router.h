@@ -1,0 +1,35 @@
+// Answers the backend's requests on any node, and tells the node's workers where to refer clients.
+#pragma once
+
+#include "node/placement/replica_placer.h"
+#include "node/services/control.h"
+#include "node/services/match_location.h"
+
+namespace tickwire {
+
+class MatchLocator;
+
+// One per control plane.
+class RequestRouter {
+ public:
+  // `context` and `locator` must outlive the router.
+  RequestRouter(ServiceContext& context, MatchLocator& locator);
+
+  // Calls `respond` exactly once, possibly before returning.
+  void handle_request(ControlRequest request, Callback<ControlResponse> respond);
+  [[nodiscard]] bool is_idle() const { return operation_count_ == 0; }
+  // From now on, a creation that waits for its game is answered with kUnavailable. It continues
+  // on its primary, where a repeated request with the same match id joins it.
+  void start_drain() { is_draining_ = true; }
+
+ private:
+  void locate_match(const MatchLocationRequest& request);
+
+  ServiceContext& context_;
+  MatchLocator& locator_;
+  ReplicaPlacer placer_;
+  std::size_t operation_count_ = 0;
+  bool is_draining_ = false;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,47 @@
+// The store of the simulator and of tests: the production queries on an in-memory SQLite database.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "store/store.h"
+
+namespace tickwire {
+
+class SqliteConnection;
+
+// Deterministic, and not thread-safe.
+class MemoryStore {
+ public:
+  // The store is initialized and empty.
+  explicit MemoryStore(std::function<WallTime()> get_time, std::uint64_t store_id = 1);
+  ~MemoryStore();
+
+  // `store_id` is as in `execute_sql_request`.
+  Result<StoreResponse> execute(const StoreRequest& request, std::uint64_t& store_id);
+  Result<StoreResponse> execute(const StoreRequest& request) {
+    std::uint64_t store_id = 0;
+    return execute(request, store_id);
+  }
+
+  template <class Request>
+  Result<typename Request::Response> execute(Request request) {
+    return get_typed_response<Request>(execute(StoreRequest(std::move(request))));
+  }
+
+  [[nodiscard]] Bytes create_backup() const;
+  void restore_backup(const Bytes& backup);
+  // Replaces the database with an initialized, empty one.
+  void clear();
+  // Deletes every row of `match_id`, as an operator's mistake would.
+  void delete_match(const std::string& match_id);
+  // While the database is full, a request that inserts or updates a row fails with kUnavailable.
+  void set_full(bool is_full);
+
+ private:
+  std::unique_ptr<SqliteConnection> connection_;
+  Bytes empty_backup_;
+  bool is_full_ = false;
+};
+
+}  // namespace tickwire
