@@ -3,11 +3,10 @@
 #include "common/error.h"
 #include "common/prefetch.h"
 #include "snapshot/decoder/decoder_workspace.h"
-#include "snapshot/decoder/payload_reader.h"
-#include "snapshot/decoder/view_prediction.h"
+#include "snapshot/decoder/delta_reader.h"
 #include "snapshot/decoder/view_store.h"
-#include "snapshot/format/payload_format.h"
 #include "snapshot/format/view_checksum.h"
+#include "snapshot/format/window_code.h"
 #include "world/world_access.h"
 
 namespace tickwire {
@@ -18,6 +17,30 @@ void clear_view(World& view) {
   std::ranges::fill(WorldAccess::get_generations(view), 0);
   std::ranges::fill(WorldAccess::get_words(view), 0);
   std::ranges::fill(WorldAccess::get_viewers(view), Viewer{});
+}
+
+struct PayloadParts {
+  Word checksum = 0;
+  bool is_standalone = false;
+  std::size_t older_size = 0;  // Of the chunks that are folded into `block`.
+  ByteSpan block;
+  ByteSpan delta_sections;
+};
+
+std::optional<PayloadParts> split_payload(ByteSpan payload) {
+  ByteReader reader(payload);
+  const auto checksum = reader.read_fixed<Word>();
+  const std::uint64_t window_code = reader.read_varint();
+  const ByteSpan block = reader.read_sized_bytes();
+  if (!reader.is_ok()) {
+    return std::nullopt;
+  }
+  return PayloadParts{checksum, window_code == 0, window_code == 0 ? 0 : window_code - 1, block,
+                      reader.get_remaining()};
+}
+
+Status make_malformed_error(Tick tick) {
+  return make_error(StatusCode::kDataLoss, "the snapshot of tick {} is malformed", tick);
 }
 
 }  // namespace
@@ -50,62 +73,99 @@ struct SnapshotDecoder::State {
     view.set_viewer(viewer, stored.viewer);
   }
 
-  // Overwrites `view`, which has the new tick, and changes the codebook. `baseline` may be null.
-  Status apply_payload(ByteSpan payload, const StoredView* baseline, Word age, World& view) {
-    const CodecPlan& plan = workspace->plan;
-    PrefetchQueue prefetches;
-    ByteSpan baseline_mask;
-    if (baseline != nullptr) {
-      baseline_mask = workspace->packer.get_alive_mask(baseline->packed);
-      prefetch_elements(baseline_mask);
-      list_unpacking_memory(*baseline, view, prefetches);
+  // Appends the bytes of the chunks that the log lacks.
+  Status receive_chunks(Tick tick, Tick baseline, const PayloadParts& parts) {
+    if (log.find_boundaries(baseline).empty() ||
+        views.find_view(log.boundaries.back().tick) == nullptr) {
+      if (parts.older_size != 0) {
+        return make_error(StatusCode::kNotFound, "the chunks since baseline {} are not retained",
+                          baseline);
+      }
+      log.restart_at(baseline);
+      window.discard_blocks();
     }
-    prefetches.add_elements(views.get_draft());
-    prefetch_table_headers(plan, codebook, age);
-    if (has_cold_workspace()) {
-      workspace->prefetch_scratch();
+    if (!window.decode_block(parts.block, tick, log.find_boundaries(baseline).front().byte_end,
+                             parts.older_size, log.bytes)) {
+      return parts.older_size == 0
+                 ? make_malformed_error(tick)
+                 : make_error(StatusCode::kUnavailable,
+                              "tick {} needs more snapshots, because those after {} were lost",
+                              tick, log.boundaries.back().tick);
     }
-    BitReader reader(payload);
-    const auto checksum = static_cast<Word>(reader.read_bits(kChecksumBits));
-    workspace->codebook_reader.read_changes(reader, codebook);
+    window.discard_blocks();
+    return {};
+  }
+
+  bool apply_chunks(const PayloadParts& parts, const PayloadTarget& target) const {
+    if (parts.is_standalone) {
+      return apply_chunk(parts.block, 0, target, 1);
+    }
+    ByteReader reader(std::span(log.bytes).subspan(log.boundaries.back().byte_end));
+    const double usage_weight = static_cast<double>(parts.block.size()) /
+                                static_cast<double>(reader.get_remaining().size());
+    while (!reader.get_remaining().empty()) {
+      const ByteSpan chunk = reader.read_sized_bytes();
+      if (!reader.is_ok() || !apply_chunk(chunk, log.bytes.size() - reader.get_remaining().size(),
+                                          target, usage_weight)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  // Overwrites a world of the cache with the view of `tick`.
+  Result<World*> apply_payload(Tick tick, std::optional<Tick> baseline, ByteSpan payload) {
+    const std::optional<PayloadParts> parts = split_payload(payload);
+    if (!parts || (!baseline && !parts->is_standalone)) {
+      return make_malformed_error(tick);
+    }
+    ChunkLog& chunks = parts->is_standalone ? workspace->standalone_log : log;
+    if (parts->is_standalone) {
+      chunks.restart_at(baseline.value_or(tick));
+    } else {
+      TICKWIRE_RETURN_IF_ERROR(receive_chunks(tick, *baseline, *parts));
+    }
+    ViewCache& cache = select_cache();
+    cache.start_snapshot();
+    World& view = cache.acquire_world(tick);
+    if (baseline) {
+      const StoredView& stored = *views.find_view(*baseline);
+      prefetch_elements(stored.packed);
+      workspace->packer.unpack_view(views.find_view(chunks.boundaries.back().tick)->packed, view);
+      workspace->packer.unpack_view(stored.packed, workspace->baseline);
+      WorldAccess::set_tick(workspace->baseline, *baseline);
+      view.set_viewer(viewer, stored.viewer);
+    } else {
+      clear_view(view);
+    }
+    WorldAccess::set_tick(view, tick);
+    workspace->notes.reset(baseline.has_value());
     if (usage != nullptr) {
       ++usage->snapshot_count;
-      usage->total_bits += payload.size() * 8;
-      usage->codebook_bits += reader.get_bit_count() - kChecksumBits;
+      usage->total_bits += 8 * static_cast<double>(payload.size());
     }
-    std::optional<Viewer> changed_viewer;
-    if (reader.read_bool()) {
-      const auto avatar = std::bit_cast<ObjectId>(static_cast<Word>(reader.read_bits(kAvatarBits)));
-      changed_viewer = {avatar, static_cast<GroupId>(reader.read_bits(kGroupBits))};
+    const PayloadTarget target{workspace->plan, view, chunks, workspace->notes, usage};
+    if (!apply_chunks(*parts, target) || chunks.boundaries.back().tick != tick ||
+        !apply_delta_sections(parts->delta_sections, viewer,
+                              baseline ? &workspace->baseline : nullptr, target)) {
+      return make_malformed_error(tick);
     }
-    const auto predict_view = [&] {
-      if (baseline != nullptr) {
-        unpack_view(*baseline, view);
-        advance_view(plan, age, view);
-      } else {
-        clear_view(view);
-      }
-    };
-    read_object_sections(reader, {plan, codebook, age, baseline_mask, view, std::ref(predict_view),
-                                  prefetches, workspace->notes, workspace->scratch, usage});
-    if (changed_viewer) {
-      view.set_viewer(viewer, *changed_viewer);
-    }
-    if (!reader.is_complete()) {
-      return make_error(StatusCode::kDataLoss, "the snapshot of tick {} ({} bytes) is malformed",
-                        view.get_tick(), payload.size());
-    }
-    if (compute_view_checksum(workspace->plan, view, viewer) != checksum) {
+    if (compute_view_checksum(workspace->plan, view, viewer) != parts->checksum) {
       return make_error(StatusCode::kDataLoss, "the view of tick {} does not match its checksum",
-                        view.get_tick());
+                        tick);
     }
-    return {};
+    if (!parts->is_standalone) {
+      log.discard_before(
+          std::max(views.get_ticks().front(), tick - std::min(tick, kMaxBaselineAge)));
+    }
+    return &view;
   }
 
   std::shared_ptr<DecoderWorkspace> workspace;
   PlayerIndex viewer;
   ViewStore views;
-  Codebook codebook = workspace->default_codebook;
+  ChunkLog log{workspace->plan};
+  WindowDecoder window;
   std::vector<ViewChange> changes;
   bool has_unlisted_changes = false;
   BitUsage* usage = nullptr;
@@ -132,27 +192,24 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
     return make_error(StatusCode::kFailedPrecondition, "tick {} is not newer than the view at {}",
                       tick, ticks.back());
   }
-  const StoredView* const baseline_view = baseline ? state_->views.find_view(*baseline) : nullptr;
-  if (baseline && (baseline_view == nullptr || tick - *baseline > kMaxBaselineAge)) {
+  if (baseline &&
+      (state_->views.find_view(*baseline) == nullptr || tick - *baseline > kMaxBaselineAge)) {
     return make_error(StatusCode::kNotFound, "baseline {} of tick {} is not retained", *baseline,
                       tick);
   }
-  ViewCache& cache = state_->select_cache();
-  cache.start_snapshot();
-  World& view = cache.acquire_world(tick);
-  const auto age = static_cast<Word>(tick - baseline.value_or(tick));
+  prefetch_elements(state_->views.get_draft());
+  const Result<World*> result = state_->apply_payload(tick, baseline, payload);
+  if (!result.is_ok()) {
+    if (result.get_status().get_code() == StatusCode::kDataLoss) {
+      state_->log.boundaries.clear();
+      state_->views.withdraw_acknowledgement();
+    }
+    return result.get_status();
+  }
+  const World& view = **result;
+  state_->workspace->views.publish_world();
   const PackedView* const previous =
       get_ticks().empty() ? nullptr : &state_->views.find_view(get_ticks().back())->packed;
-  if (previous != nullptr) {
-    prefetch_elements(state_->workspace->packer.get_formats(*previous));
-  }
-  WorldAccess::set_tick(view, tick);
-  if (Status status = state_->apply_payload(payload, baseline_view, age, view); !status.is_ok()) {
-    state_->workspace->codebook_reader.undo_changes(state_->codebook);
-    state_->views.withdraw_acknowledgement();
-    return status;
-  }
-  cache.publish_world();
   state_->workspace->packer.pack_view(view, previous, state_->views.get_draft());
   state_->views.commit_draft(tick, is_chained ? std::nullopt : baseline,
                              view.get_viewer(state_->viewer));

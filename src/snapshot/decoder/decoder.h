@@ -29,6 +29,7 @@ class SnapshotDecoder {
   // Applies an untrusted payload as the newest view, or changes no view and returns:
   //   kFailedPrecondition  `tick` is not newer than the newest view
   //   kNotFound            `baseline` is not retained
+  //   kUnavailable         too many snapshots were lost; the payload helps to decode later ones
   //   kDataLoss            the payload is malformed, or the view does not match its checksum
   // If `is_chained`, later snapshots may still refer to acknowledged views older than `baseline`.
   Status decode(Tick tick, std::optional<Tick> baseline, ByteSpan payload, bool is_chained = false);

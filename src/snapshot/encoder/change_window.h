@@ -27,8 +27,6 @@ class ChangeWindow {
   [[nodiscard]] ConstMaskSpan get_changes(LogSection section) const {
     return std::span(changes_[section]).first(block_count_);
   }
-  // By object index, for objects with public changes: the age of the newest. 0 is the newest tick.
-  [[nodiscard]] std::span<const std::int32_t> get_change_ages() const { return change_ages_; }
   [[nodiscard]] const Viewer& get_baseline_viewer(PlayerIndex viewer) const {
     return viewers_[viewer];
   }
@@ -56,7 +54,6 @@ class ChangeWindow {
   // By word index / 64: 1 if those residuals may be nonzero.
   std::vector<std::uint8_t> dirty_flags_;
   std::array<MaskBuffer, kChangedColumns + 1> changes_;
-  AlignedVector<std::int32_t> change_ages_;
   std::vector<Viewer> viewers_;
   std::size_t scanned_age_ = 0;
   std::vector<std::uint64_t> replaced_;  // One mask per age.

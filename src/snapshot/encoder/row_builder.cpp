@@ -1,0 +1,142 @@
+#include "snapshot/encoder/row_builder.h"
+
+#include "world/world_access.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "snapshot/encoder/row_builder.cpp"
+#include <hwy/foreach_target.h>
+
+#include "world/simd-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace tickwire::HWY_NAMESPACE {
+namespace {
+
+HWY_INLINE void gather_rows(const std::int32_t* column, Indices slots,
+                            std::int32_t* HWY_RESTRICT rows) {
+  HWY_UNROLL(4)
+  for (std::size_t row = 0; row < slots.size(); ++row) {
+    std::int32_t value = column[slots[row]];
+    asm("" : "+r"(value));  // Prevents assembling vectors, which takes more instructions.
+    rows[row] = value;
+  }
+}
+
+}  // namespace
+
+// The compiler vectorizes the loops over rows.
+void load_updates(const RecordFormat& format, const std::int32_t* words,
+                  const std::int32_t* changes, Word age, Indices slots, const RecordRows& rows) {
+  const std::size_t row_count = slots.size();
+  for (std::size_t index = 0; index < format.column_count; ++index) {
+    const ValueFormat& value = format.values[index];
+    const ColumnPlan& column = *value.column;
+    const Motion motion = column.motion;
+    const Word mask = value.mask;
+    gather_rows(words + column.first_word, slots, rows.get_predictions(index));
+    gather_rows(changes + column.first_word, slots, rows.get_residuals(index));
+    auto* HWY_RESTRICT predictions = reinterpret_cast<Word*>(rows.get_predictions(index));
+    auto* HWY_RESTRICT residuals = reinterpret_cast<Word*>(rows.get_residuals(index));
+    // The window predicts no change for a motion that is not linear.
+    const Word velocity_change = motion.is_linear ? 0 : motion.acceleration * age;
+    if (!motion.is_linear && column.role == ColumnRole::kPosition) {
+      const auto* velocities = reinterpret_cast<Word*>(rows.get_predictions(value.velocity_index));
+      const Word velocity_mask = format.values[value.velocity_index].mask;
+      for (std::size_t row = 0; row < row_count; ++row) {
+        residuals[row] -=
+            motion.compute_travel((velocities[row] - velocity_change) & velocity_mask, age);
+      }
+    }
+    const Word offset = column.role == ColumnRole::kVelocity ? velocity_change : 0;
+    for (std::size_t row = 0; row < row_count; ++row) {
+      residuals[row] = static_cast<Word>(extend_sign(residuals[row] - offset, mask));
+      predictions[row] = (predictions[row] - residuals[row]) & mask;
+    }
+  }
+}
+
+}  // namespace tickwire::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace tickwire {
+
+HWY_EXPORT(load_updates);
+
+RecordRows RowBuilder::start_rows(std::size_t row_count, std::size_t age) {
+  const RecordRows rows{words_.data(), kStride, row_count};
+  std::fill_n(rows.get_ages(), row_count, static_cast<std::int32_t>(age));
+  return rows;
+}
+
+RecordRows RowBuilder::build_updates(const RecordFormat& format, const World& world,
+                                     const ChangeWindow& window, Indices slots) {
+  const RecordRows rows = start_rows(slots.size(), window.get_age());
+  HWY_DYNAMIC_DISPATCH(load_updates)
+  (format, world.get_words().data(), window.get_residuals().data(),
+   static_cast<Word>(window.get_age()), slots, rows);
+  return rows;
+}
+
+RecordRows RowBuilder::build_absolutes(const TypePlan& type, const RecordFormat& format,
+                                       const World& world, Indices slots) {
+  const RecordRows rows = start_rows(slots.size(), 1);
+  const std::uint16_t* generations = &WorldAccess::get_generations(world)[type.range.first_index];
+  for (std::size_t index = 0; index <= format.column_count; ++index) {
+    const ValueFormat& value = format.values[index];
+    std::fill_n(rows.get_predictions(index), slots.size(), 0);
+    std::ranges::transform(slots, rows.get_residuals(index), [&](std::size_t slot) {
+      return extend_sign(value.column != nullptr
+                             ? static_cast<Word>(world.get_words()[value.column->first_word + slot])
+                             : generations[slot],
+                         value.mask);
+    });
+  }
+  return rows;
+}
+
+RecordRows RowBuilder::build_spawns(const CodecPlan& plan, const TypePlan& type,
+                                    const RecordFormat& format, const World& world,
+                                    const ChangeWindow& window, const std::uint16_t* anchor_indices,
+                                    Indices slots) {
+  const RecordRows rows = build_absolutes(type, format, world, slots);
+  const std::size_t anchor_value = format.column_count + 1;
+  for (std::size_t row = 0; row < slots.size(); ++row) {
+    const std::size_t object_index = type.range.first_index + slots[row];
+    const Word age = window.get_spawn_ages()[object_index];
+    const Anchor anchor = read_anchor(plan, world, anchor_indices[object_index], age);
+    for (std::size_t index = 0; index < format.column_count; ++index) {
+      const ColumnPlan& column = *format.values[index].column;
+      std::int32_t& value = rows.get_residuals(index)[row];
+      value = extend_sign(
+          static_cast<Word>(value) - anchor.get_origin(type, column, world, slots[row], age),
+          column.value_mask);
+    }
+    rows.get_predictions(anchor_value)[row] = 0;
+    rows.get_residuals(anchor_value)[row] =
+        extend_sign(anchor_indices[object_index], kGenerationMask);
+  }
+  return rows;
+}
+
+void find_update_candidates(const TypePlan& type, const RecordFormat& format, const World& world,
+                            const ChangeWindow& window, MaskSpan slots) {
+  bool has_changed = false;
+  bool is_nonlinear = false;
+  for (const ValueFormat& value : std::span(format.values).first(format.column_count)) {
+    has_changed = has_changed || window.has_changed(*value.column);
+    is_nonlinear = is_nonlinear || !value.column->motion.is_linear;
+  }
+  if (!has_changed && !is_nonlinear) {
+    std::ranges::fill(slots, 0);
+    return;
+  }
+  const ConstMaskSpan candidates =
+      is_nonlinear ? world.get_alive_mask().get_words() : window.get_changes(kPublicChanges);
+  std::ranges::transform(get_blocks(candidates, type.range),
+                         get_blocks(window.get_replaced(window.get_age()), type.range),
+                         slots.begin(), [](auto bits, auto replaced) { return bits & ~replaced; });
+}
+
+}  // namespace tickwire
+#endif
