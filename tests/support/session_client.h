@@ -78,15 +78,16 @@ struct SessionClient {
                                            admission.viewer_capacity),
                       admission.player);
     }
-    if (decoder
-            ->decode(snapshot.tick, snapshot.baseline_tick, snapshot.payload, snapshot.is_chained)
-            .is_ok()) {
+    const Status status = decoder->decode(snapshot.tick, snapshot.baseline_tick, snapshot.payload,
+                                          snapshot.is_chained);
+    if (status.is_ok()) {
       views.push_back({now, snapshot.tick, snapshot.term, snapshot.baseline_tick.has_value(),
                        snapshot.payload.size()});
-    } else {
+    } else if (status.get_code() != StatusCode::kUnavailable) {
       ++undecodable_count;
     }
-    connection.acknowledge_baseline(decoder->get_acknowledged_tick());
+    connection.acknowledge_baseline(decoder->get_acknowledged_tick(),
+                                    decoder->get_requested_depth());
   }
 
   void submit_input(const Input& input, TimePoint now) {

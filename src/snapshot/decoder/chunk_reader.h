@@ -13,6 +13,7 @@ struct PayloadTarget {
   World& view;
   ChunkLog& log;
   LifetimeChanges& notes;
+  bool is_standalone;
   BitUsage* usage;  // Optional.
 };
 

@@ -4,6 +4,7 @@
 #include "common/prefetch.h"
 #include "snapshot/decoder/decoder_workspace.h"
 #include "snapshot/decoder/delta_reader.h"
+#include "snapshot/decoder/depth_estimator.h"
 #include "snapshot/decoder/view_store.h"
 #include "snapshot/format/view_checksum.h"
 #include "snapshot/format/window_code.h"
@@ -144,7 +145,8 @@ struct SnapshotDecoder::State {
       ++usage->snapshot_count;
       usage->total_bits += 8 * static_cast<double>(payload.size());
     }
-    const PayloadTarget target{workspace->plan, view, chunks, workspace->notes, usage};
+    const PayloadTarget target{workspace->plan,      view, chunks, workspace->notes,
+                               parts->is_standalone, usage};
     if (!apply_chunks(*parts, target) || chunks.boundaries.back().tick != tick ||
         !apply_delta_sections(parts->delta_sections, viewer,
                               baseline ? &workspace->baseline : nullptr, target)) {
@@ -155,6 +157,8 @@ struct SnapshotDecoder::State {
                         tick);
     }
     if (!parts->is_standalone) {
+      const std::size_t boundary_count = log.find_boundaries(views.get_ticks().back()).size();
+      depth_estimator.record_snapshot(std::max<std::size_t>(boundary_count, 2) - 2);
       log.discard_before(
           std::max(views.get_ticks().front(), tick - std::min(tick, kMaxBaselineAge)));
     }
@@ -166,6 +170,7 @@ struct SnapshotDecoder::State {
   ViewStore views;
   ChunkLog log{workspace->plan};
   WindowDecoder window;
+  DepthEstimator depth_estimator;
   std::vector<ViewChange> changes;
   bool has_unlisted_changes = false;
   BitUsage* usage = nullptr;
@@ -219,6 +224,10 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
 
 std::optional<Tick> SnapshotDecoder::get_acknowledged_tick() const {
   return state_->views.get_acknowledged_tick();
+}
+
+std::uint8_t SnapshotDecoder::get_requested_depth() const {
+  return state_->depth_estimator.get_depth();
 }
 
 std::span<const Tick> SnapshotDecoder::get_ticks() const { return state_->views.get_ticks(); }

@@ -33,9 +33,9 @@ void remove_additions(const PayloadTarget& target, Tick baseline, MaskSpan mask,
 // Overwrites a column of the view with that of `source`, and with zeros in free slots.
 void copy_column(const TypePlan& type, const ColumnPlan& column, const World& source, World& view) {
   const std::uint16_t* __restrict generations =
-      &WorldAccess::get_generations(view)[type.range.first_index];
-  const std::int32_t* __restrict input = &source.get_words()[column.first_word];
-  std::int32_t* __restrict output = &WorldAccess::get_words(view)[column.first_word];
+      WorldAccess::get_generations(view).data() + type.range.first_index;
+  const std::int32_t* __restrict input = source.get_words().data() + column.first_word;
+  std::int32_t* __restrict output = WorldAccess::get_words(view).data() + column.first_word;
   const std::size_t stride = type.range.stride;
   for (std::size_t slot = 0; slot < stride; ++slot) {
     output[slot] = input[slot] & (generations[slot] != 0 ? -1 : 0);
@@ -76,6 +76,14 @@ void predict_from_addition(const PayloadTarget& target, const TypePlan& type, st
   }
   for (const std::uint8_t column : type.private_columns) {
     words[type.columns[column].first_word] = 0;
+  }
+}
+
+void read_departures(BitReader& reader, const PayloadTarget& target) {
+  while (const std::optional index = read_listed_index(reader, target.plan.layout->index_count)) {
+    target.notes.departed.set(*index);
+    target.notes.departed_generations[*index] =
+        static_cast<std::uint16_t>(reader.read_golomb(kGenerationOrder));
   }
 }
 
@@ -153,6 +161,9 @@ bool apply_delta_sections(ByteSpan input, PlayerIndex viewer, World* baseline,
   if (bits.read_bool()) {
     const auto avatar = std::bit_cast<ObjectId>(static_cast<Word>(bits.read_bits(kAvatarBits)));
     target.view.set_viewer(viewer, {avatar, static_cast<GroupId>(bits.read_bits(kGroupBits))});
+  }
+  if (target.is_standalone && baseline != nullptr) {
+    read_departures(bits, target);
   }
   read_private_columns(bits, target);
   if (!bits.is_ok()) {

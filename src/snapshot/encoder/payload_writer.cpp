@@ -36,13 +36,13 @@ HWY_NOINLINE void append_records(RangeWriter& output, const Piece* pieces,
 void append_updates(RangeWriter& writer, SubsetModel& model, const TypePlan& type,
                     ConstMaskSpan kept, const RecordSet& set, const Piece* pieces) {
   const ConstMaskSpan candidates = get_blocks(kept, type.range);
-  const std::uint64_t* updated = &set.objects[type.range.first_index / 64];
+  const std::uint64_t* updated = set.objects.data() + type.range.first_index / 64;
   MaskBuffer members;
   for (std::size_t block = 0; block < candidates.size(); ++block) {
     members[block] = candidates[block] & updated[block];
   }
   append_subset(writer, model, candidates, members.data());
-  append_records(writer, pieces, &set.first_pieces[type.range.first_index],
+  append_records(writer, pieces, set.first_pieces.data() + type.range.first_index,
                  std::span(members).first(candidates.size()));
 }
 
@@ -141,8 +141,8 @@ class ChunkWriter {
   // An addition implies the despawn of the previous object at its index.
   void write_changes(const TypePlan& type, ChunkModel::TypeModel& model) {
     const ConstMaskSpan visible = get_blocks(ConstMaskSpan(request_.view.visible), type.range);
-    const std::uint64_t* previous = &chunk_.previous[type.range.first_index / 64];
-    const std::uint64_t* kept = &chunk_.kept[type.range.first_index / 64];
+    const std::uint64_t* previous = chunk_.previous.data() + type.range.first_index / 64;
+    const std::uint64_t* kept = chunk_.kept.data() + type.range.first_index / 64;
     MaskBuffer added;
     MaskBuffer removed;
     MaskBuffer remaining;
@@ -154,7 +154,8 @@ class ChunkWriter {
     append_subset(writer_, model.additions, get_all_slots(type.range), added.data());
     append_subset(writer_, model.removals, std::span(remaining).first(visible.size()),
                   removed.data());
-    const std::uint8_t* spawn_ages = &request_.window.get_spawn_ages()[type.range.first_index];
+    const std::uint8_t* spawn_ages =
+        request_.window.get_spawn_ages().data() + type.range.first_index;
     for_each_bit(std::span(removed).first(visible.size()), [&](std::size_t slot) HWY_ATTR {
       writer_.write_flag(spawn_ages[slot] < chunk_.age, model.is_despawned);
     });

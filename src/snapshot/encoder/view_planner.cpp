@@ -85,6 +85,7 @@ void ViewPlanner::plan_view(ClientView& view, const SnapshotRequest& request, Ch
   if (view.is_standalone) {
     plan_standalone_chunk(view, window, lists);
   } else {
+    view.stream->seen.clear();
     find_recent_additions(view, lists);
   }
 }
@@ -142,6 +143,14 @@ void ViewPlanner::plan_standalone_chunk(ClientView& view, ChangeWindow& window, 
   ChunkPlan& chunk = view.standalone_chunk;
   chunk.age = view.age;
   chunk.kept = view.kept;
+  ViewerStream& stream = *view.stream;
+  if (view.stream_chunk.age != 0) {
+    const ConstMaskSpan replaced = window.get_replaced(view.stream_chunk.age);
+    stream.seen.resize(replaced.size());
+    for (std::size_t block = 0; block < replaced.size(); ++block) {
+      stream.seen[block] = (stream.seen[block] | stream.visible[block]) & ~replaced[block];
+    }
+  }
   if (view.age == 0) {
     std::ranges::fill(chunk.previous, 0);
   } else {

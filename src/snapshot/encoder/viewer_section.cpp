@@ -59,6 +59,22 @@ void write_object(const SectionRequest& request, std::size_t index, bool is_kept
   }
 }
 
+// Lists the live objects that the client may have in a view after the baseline, and about which the
+// standalone chunk says nothing. The client would take them for despawned.
+void write_departures(const SectionRequest& request, BitWriter& writer) {
+  const ClientView& view = request.view;
+  const ConstMaskSpan seen = view.stream->seen;
+  const ConstMaskSpan replaced = request.window.get_replaced(view.age);
+  for (std::size_t block = 0; block < seen.size(); ++block) {
+    const std::uint64_t unknown = ~view.standalone_chunk.previous[block] | replaced[block];
+    for_each_bit(seen[block] & unknown & ~view.visible[block], block * 64, [&](std::size_t index) {
+      write_listed_index(writer, index, request.plan.layout->index_count);
+      writer.write_golomb(request.world.get_id(index).generation, kGenerationOrder);
+    });
+  }
+  end_index_list(writer);
+}
+
 }  // namespace
 
 ListRange write_viewer_section(const TickHistory& history, const ChangeWindow& window,
@@ -72,6 +88,9 @@ ListRange write_viewer_section(const TickHistory& history, const ChangeWindow& w
   if (viewer != request.baseline_viewer) {
     writer.write_bits(std::bit_cast<Word>(viewer.avatar), kAvatarBits);
     writer.write_bits(viewer.group, kGroupBits);
+  }
+  if (view.is_standalone && view.age != 0) {
+    write_departures(request, writer);
   }
   const ConstMaskSpan changed = window.get_changes(kPrivateChanges);
   const ConstMaskSpan transferred = viewer.group != request.baseline_viewer.group

@@ -27,6 +27,7 @@ void ViewerStream::discard_before(Tick tick) {
 }
 
 void ViewerStream::clear() {
+  seen.clear();
   boundaries_.clear();
   bytes_.clear();
   additions_.clear();

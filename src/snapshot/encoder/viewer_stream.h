@@ -52,7 +52,9 @@ class ViewerStream {
   void prefetch_for_write() const;
 
   std::vector<std::uint64_t> visible;  // The objects of the view at the newest boundary.
-  std::uint32_t format_version = 0;    // At the last restart.
+  // While the payloads are standalone: the live objects that were in any of their views.
+  std::vector<std::uint64_t> seen;
+  std::uint32_t format_version = 0;  // At the last restart.
   ChunkContext context;
 
  private:

@@ -11,6 +11,7 @@ inline constexpr unsigned kChecksumBits = 32;
 inline constexpr unsigned kAvatarBits = 32;
 inline constexpr unsigned kGroupBits = 16;
 // Orders of exponential-Golomb codes.
+inline constexpr unsigned kGenerationOrder = 4;
 inline constexpr unsigned kPrivateValueOrder = 4;
 
 inline constexpr std::uint32_t kRestartProbability = make_probability(256);
