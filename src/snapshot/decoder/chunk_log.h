@@ -30,6 +30,8 @@ struct ChunkLog {
   Bytes bytes;                       // Each chunk after its size.
   // For each object that a chunk added: its index, and then its public columns in record order.
   std::vector<std::int32_t> additions;
+  // For each object of ChunkModel::updated: its index, and then the residuals of its record.
+  std::vector<std::int32_t> residuals;
   RecordFormats formats;
   std::vector<RecordTable> tables;
   ChunkModel model;

@@ -23,9 +23,12 @@ class ChunkReader {
       return false;
     }
     read_tables();
+    read_late_despawns();
+    load_previous_residuals();
     for (const TypePlan& type : plan_.types) {
       advance_objects(type, age_, target_.view);
-      read_changes(type);
+      read_membership(type, log_.model.types[type.id.index]);
+      read_updates(type, log_.model.types[type.id.index]);
     }
     const ConstMaskSpan added = std::span(added_).first(plan_.block_count);
     for_each_bit(added, [&](std::size_t index) { read_addition(index); });
@@ -37,7 +40,8 @@ class ChunkReader {
  private:
   bool read_header() {
     if (reader_.read_flag(kRestartProbability)) {
-      log_.model.reset(plan_.types.size());
+      log_.model.reset(plan_.types.size(), plan_.block_count);
+      log_.residuals.clear();
       for (RecordTable& table : log_.tables) {
         table.clear();
       }
@@ -78,12 +82,28 @@ class ChunkReader {
     add_usage(&BitUsage::codebook_bits, start);
   }
 
+  void read_late_despawns() {
+    const std::size_t index_count = plan_.layout->index_count;
+    while (reader_.is_ok() && reader_.read_flag(log_.model.has_late_despawn)) {
+      const std::size_t index =
+          reader_.read_bits(static_cast<unsigned>(std::bit_width(index_count)));
+      if (index >= index_count) {
+        reader_.fail();
+        return;
+      }
+      target_.notes.departed.reset(index);
+    }
+  }
+
   // Leaves the kept objects in the view.
-  void read_changes(const TypePlan& type) {
-    ChunkModel::TypeModel& model = log_.model.types[type.id.index];
+  void read_membership(const TypePlan& type, ChunkModel::TypeModel& model) {
     const MaskSpan alive = get_blocks(alive_, type.range);
     const MaskSpan added = get_blocks(MaskSpan(added_), type.range);
     const MaskSpan members = std::span(members_).first(alive.size());
+    if (!reader_.read_flag(model.has_membership_changes)) {
+      std::ranges::fill(added, 0);
+      return;
+    }
     read_members(model.additions, get_all_slots(type.range), added);
     for (std::size_t block = 0; block < alive.size(); ++block) {
       alive[block] &= ~added[block];
@@ -93,11 +113,55 @@ class ChunkReader {
     for_each_bit(members, [&](std::size_t slot) {
       remove_object(type, slot, reader_.read_flag(model.is_despawned));
     });
-    if (age_ != 0 && !log_.formats.get_format(type, RecordClass::kChained).values.empty()) {
-      read_members(model.updates, alive, members);
+  }
+
+  void read_updates(const TypePlan& type, ChunkModel::TypeModel& model) {
+    const std::size_t value_count =
+        log_.formats.get_format(type, RecordClass::kChained).values.size();
+    const MaskSpan updated = get_blocks(MaskSpan(log_.model.updated), type.range);
+    if (age_ == 0 || value_count == 0 || !reader_.read_flag(model.has_updates)) {
+      std::ranges::fill(updated, 0);
+      return;
+    }
+    const ConstMaskSpan kept = get_blocks(alive_, type.range);
+    const MaskSpan members = std::span(members_).first(kept.size());
+    const MaskSpan candidates = std::span(candidates_).first(kept.size());
+    for (std::size_t block = 0; block < kept.size(); ++block) {
+      candidates[block] =
+          kept[block] & std::exchange(updated[block], 0) & (age_ == 1 ? ~std::uint64_t{0} : 0);
+    }
+    for (const RecordClass record_class : {RecordClass::kFollowUp, RecordClass::kChained}) {
+      const bool is_follow_up = record_class == RecordClass::kFollowUp;
+      read_members(is_follow_up ? model.follow_ups : model.updates, candidates, members);
       for_each_bit(members, [&](std::size_t slot) {
-        records_.apply_update(type, RecordClass::kChained, age_, slot);
+        const std::size_t index = type.range.first_index + slot;
+        records_.apply_update(
+            type, record_class, age_, slot,
+            is_follow_up
+                ? &target_.scratch.previous_residuals[target_.scratch.residual_offsets[index]]
+                : nullptr);
+        if (age_ == 1) {
+          set_bit(updated, slot);
+          log_.residuals.push_back(static_cast<std::int32_t>(index));
+          for (std::size_t value = 0; value < value_count; ++value) {
+            log_.residuals.push_back(records_.get_residual(value));
+          }
+        }
       });
+      std::ranges::transform(candidates, kept, candidates.begin(), std::bit_xor());
+    }
+  }
+
+  // Moves the residuals of the previous chunk out of the log, and indexes them.
+  void load_previous_residuals() {
+    std::vector<std::int32_t>& residuals = target_.scratch.previous_residuals;
+    residuals = log_.residuals;
+    log_.residuals.clear();
+    for (std::size_t offset = 0; offset < residuals.size();) {
+      const auto index = static_cast<std::size_t>(residuals[offset++]);
+      target_.scratch.residual_offsets[index] = static_cast<std::uint32_t>(offset);
+      offset +=
+          log_.formats.get_format(plan_.get_type_at(index), RecordClass::kChained).values.size();
     }
   }
 
@@ -127,13 +191,24 @@ class ChunkReader {
     LifetimeChanges& notes = target_.notes;
     notes.departed.reset(index);
     const bool is_new = age_ != 0 && reader_.read_flag(model.is_new);
-    const Word spawn_age = is_new ? reader_.read_bits(get_spawn_age_bits(age_)) : 0;
-    if (is_new) {
+    Word spawn_age = is_new ? reader_.read_bits(get_spawn_age_bits(age_)) : 0;
+    const bool is_anchored = is_new && reader_.read_flag(model.is_anchored);
+    const bool is_recent = !is_new && age_ != 0 && reader_.read_flag(model.is_recent);
+    spawn_age += is_recent ? age_ + reader_.read_number(kMaxBaselineAge) : 0;
+    if (is_new || is_recent) {
       notes.spawned.set(index);
       notes.spawn_ages[index] = static_cast<std::uint8_t>(
           std::min<Tick>(target_.view.get_tick() - end_tick_ + spawn_age, UINT8_MAX));
     }
-    if (is_new && reader_.read_flag(model.is_anchored)) {
+    std::uint16_t& generation = WorldAccess::get_generations(target_.view)[index];
+    const bool is_successor =
+        age_ == 1 && is_new && generation != 0 && reader_.read_flag(model.generations.is_successor);
+    generation = is_successor ? static_cast<std::uint16_t>(generation + 1)
+                              : model.generations.read_generation(reader_);
+    if (generation == 0 || slot >= type.range.capacity) {
+      reader_.fail();
+    }
+    if (is_anchored) {
       records_.apply_spawn(plan_, type, slot, spawn_age, alive_);
     } else {
       records_.apply_absolute(type, slot);
@@ -168,6 +243,7 @@ class ChunkReader {
   Tick end_tick_ = 0;
   std::array<std::uint64_t, kMaxBlockCount> added_;
   std::array<std::uint64_t, kMaxBlockCount> members_;
+  std::array<std::uint64_t, kMaxBlockCount> candidates_;
 };
 
 }  // namespace

@@ -7,12 +7,21 @@
 
 namespace tickwire {
 
+// Its content means nothing from one chunk to the next.
+struct ChunkScratch {
+  explicit ChunkScratch(const WorldLayout& layout) : residual_offsets(layout.index_count) {}
+
+  std::vector<std::int32_t> previous_residuals;
+  std::vector<std::uint32_t> residual_offsets;  // By object index.
+};
+
 // What the sections of one payload are applied to. Its tick is already that of the payload.
 struct PayloadTarget {
   const CodecPlan& plan;
   World& view;
   ChunkLog& log;
   LifetimeChanges& notes;
+  ChunkScratch& scratch;
   bool is_standalone;
   BitUsage* usage;  // Optional.
 };

@@ -145,8 +145,9 @@ struct SnapshotDecoder::State {
       ++usage->snapshot_count;
       usage->total_bits += 8 * static_cast<double>(payload.size());
     }
-    const PayloadTarget target{workspace->plan,      view, chunks, workspace->notes,
-                               parts->is_standalone, usage};
+    const PayloadTarget target{
+        workspace->plan,      view, chunks, workspace->notes, workspace->scratch,
+        parts->is_standalone, usage};
     if (!apply_chunks(*parts, target) || chunks.boundaries.back().tick != tick ||
         !apply_delta_sections(parts->delta_sections, viewer,
                               baseline ? &workspace->baseline : nullptr, target)) {

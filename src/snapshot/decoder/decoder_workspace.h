@@ -1,7 +1,7 @@
 // The memory in which a SnapshotDecoder works, apart from the state of its connection.
 #pragma once
 
-#include "snapshot/decoder/chunk_log.h"
+#include "snapshot/decoder/chunk_reader.h"
 #include "snapshot/decoder/packed_view.h"
 #include "snapshot/decoder/view_cache.h"
 #include "snapshot/decoder/view_changes.h"
@@ -20,6 +20,7 @@ struct DecoderWorkspace {
   ViewPacker packer{plan};
   ViewCache views{plan.layout};
   LifetimeChanges notes{*plan.layout};
+  ChunkScratch scratch{*plan.layout};
   World baseline{plan.layout};
   ChunkLog standalone_log{plan};  // For a chunk that is not part of the stream.
 };

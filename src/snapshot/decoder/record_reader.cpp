@@ -67,7 +67,7 @@ class IntervalReader {
 };
 
 constexpr RecordKind to_record_kind(RecordClass record_class) {
-  if (record_class >= RecordClass::kChained) {
+  if (record_class >= RecordClass::kFollowUp) {
     return RecordKind::kUpdate;
   }
   return record_class == RecordClass::kSpawn ? RecordKind::kSpawn : RecordKind::kAbsolute;
@@ -109,13 +109,17 @@ void RecordReader::read_values(const TypePlan& type, RecordClass record_class,
 }
 
 void RecordReader::apply_update(const TypePlan& type, RecordClass record_class, Word age,
-                                std::size_t slot) {
+                                std::size_t slot, const std::int32_t* previous) {
   const RecordFormat& format = formats_.get_format(type, record_class);
   std::int32_t* const words = WorldAccess::get_words(view_).data() + slot;
   const RecordRows row = get_row();
   *row.get_ages() = static_cast<std::int32_t>(age);
   for (std::size_t index = 0; index < format.column_count; ++index) {
     *row.get_predictions(index) = words[format.values[index].column->first_word];
+    if (previous != nullptr) {
+      *row.get_predictions(format.column_count + index) =
+          format.values[index].has_role(ColumnRole::kPosition) ? 0 : previous[index];
+    }
   }
   read_values(type, record_class, format);
   for (std::size_t index = 0; index < format.column_count; ++index) {
@@ -127,23 +131,17 @@ void RecordReader::apply_update(const TypePlan& type, RecordClass record_class, 
   }
 }
 
-const RecordFormat& RecordReader::read_addition(const TypePlan& type, RecordClass record_class,
-                                                std::size_t slot) {
+const RecordFormat& RecordReader::read_addition(const TypePlan& type, RecordClass record_class) {
   const RecordFormat& format = formats_.get_format(type, record_class);
   const RecordRows row = get_row();
   std::fill_n(words_.begin(), RecordRows::count_arrays(format.values.size()), 0);
   *row.get_ages() = 1;
   read_values(type, record_class, format);
-  const auto generation = static_cast<std::uint16_t>(*row.get_residuals(format.column_count));
-  WorldAccess::get_generations(view_)[type.range.first_index + slot] = generation;
-  if (generation == 0 || slot >= type.range.capacity) {
-    reader_.fail();
-  }
   return format;
 }
 
 void RecordReader::apply_absolute(const TypePlan& type, std::size_t slot) {
-  const RecordFormat& format = read_addition(type, RecordClass::kAbsolute, slot);
+  const RecordFormat& format = read_addition(type, RecordClass::kAbsolute);
   for (std::size_t index = 0; index < format.column_count; ++index) {
     const ValueFormat& value = format.values[index];
     WorldAccess::get_words(view_)[value.column->first_word + slot] =
@@ -153,9 +151,9 @@ void RecordReader::apply_absolute(const TypePlan& type, std::size_t slot) {
 
 void RecordReader::apply_spawn(const CodecPlan& plan, const TypePlan& type, std::size_t slot,
                                Word spawn_age, ConstMaskSpan kept) {
-  const RecordFormat& format = read_addition(type, RecordClass::kSpawn, slot);
+  const RecordFormat& format = read_addition(type, RecordClass::kSpawn);
   const auto anchor_index =
-      static_cast<std::uint16_t>(*get_row().get_residuals(format.column_count + 1));
+      static_cast<std::uint16_t>(*get_row().get_residuals(format.column_count));
   if (anchor_index >= plan.layout->index_count || !test_bit(kept, anchor_index) ||
       !formats_.can_be_anchor(plan.get_type_at(anchor_index))) {
     reader_.fail();

@@ -19,7 +19,7 @@ constexpr double kMinGainShare = 0.01;
 constexpr double kLargeGainShare = 0.08;
 
 std::size_t count_row_words(const RecordFormat& format) {
-  return RecordRows::count_arrays(format.values.size()) + 1;
+  return RecordRows::count_arrays(format.source_count) + 1;
 }
 
 std::uint32_t get_max_row_count(const RecordFormat& format) {
@@ -52,7 +52,7 @@ void AdaptiveTables::start_tick(Tick tick) {
 const RecordTable& AdaptiveTables::prepare_table(std::size_t index, const RecordRows& rows,
                                                  const std::uint16_t* slots) {
   Entry& entry = entries_[index];
-  if (entry.is_queued || *tick_ < entry.sampling_tick) {
+  if (entry.is_queued || get_format(index).values.empty() || *tick_ < entry.sampling_tick) {
     return entry.table;
   }
   const RecordFormat& format = get_format(index);
@@ -80,8 +80,8 @@ const RecordTable& AdaptiveTables::prepare_table(std::size_t index, const Record
 }
 
 void AdaptiveTables::discard_update_tables(const TypePlan& type) {
-  const std::size_t first = locate_table(type, RecordClass::kChained);
-  for (std::size_t index = first; index < first + 2 * kAgeRangeCount; ++index) {
+  const std::size_t first = locate_table(type, RecordClass::kFollowUp);
+  for (std::size_t index = first; index <= first + 2 * kAgeRangeCount; ++index) {
     if (!queue_.empty() && queue_.front() == index) {
       draft_.clear();
     }

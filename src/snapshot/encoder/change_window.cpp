@@ -73,15 +73,28 @@ HWY_EXPORT(clear_residuals);
 
 }  // namespace
 
+void ChangeWindow::reset_residuals(const WorldLayout& layout) {
+  HWY_DYNAMIC_DISPATCH(clear_residuals)(dirty_flags_, residuals_.data());
+  grow_to(residuals_, layout.word_count);
+  dirty_flags_.resize(layout.word_count / 64);
+}
+
+void ChangeWindow::load_previous_tick(const TickHistory& history) {
+  const CodecPlan& plan = history.get_plan();
+  reset_residuals(*plan.layout);
+  HWY_DYNAMIC_DISPATCH(add_residuals)
+  (history.get_log().get_record(1), plan.couplings.data(), 1, residuals_.data(),
+   dirty_flags_.data());
+}
+
 void ChangeWindow::start_tick(const TickHistory& history) {
   const CodecPlan& plan = history.get_plan();
   const WorldLayout& layout = *plan.layout;
   history_ = &history;
   block_count_ = plan.block_count;
   age_ = scanned_age_ = 0;
-  HWY_DYNAMIC_DISPATCH(clear_residuals)(dirty_flags_, residuals_.data());
-  grow_to(residuals_, layout.word_count);
-  dirty_flags_.resize(layout.word_count / 64);
+  reset_residuals(layout);
+  grow_to(old_generations_, layout.index_count);
   grow_to(replaced_, (kMaxBaselineAge + 1) * block_count_);
   for (std::size_t section = 0; section < changes_.size(); ++section) {
     std::fill_n(changes_[section].begin(), get_mask_size(plan, section), 0);
@@ -116,7 +129,10 @@ void ChangeWindow::scan_ticks(std::size_t age) {
     std::uint8_t* spawn_ages = spawn_ages_.data();
     const auto scanned_age = static_cast<std::uint8_t>(scanned_age_);
     for (const std::uint64_t entry : record[kOldIdentities]) {
-      const std::size_t index = std::bit_cast<OldIdentity>(entry).index;
+      const auto [index, generation, was_alive] = std::bit_cast<OldIdentity>(entry);
+      if (scanned_age == 0) {
+        old_generations_[index] = generation;
+      }
       spawn_ages[index] = std::min(spawn_ages[index], scanned_age);
       set_bit(replaced, index);
     }

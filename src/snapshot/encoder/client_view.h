@@ -21,6 +21,11 @@ struct ChunkPlan {
   std::size_t age = 0;  // Of the view that it starts from; 0 for none.
   MaskSpan previous;    // The objects of that view.
   MaskSpan kept;        // Those that stay in the view. All other visible objects are added.
+  // The objects that the previous chunk has updated, if this one can have follow-ups.
+  ConstMaskSpan updated;
+  bool restarts = true;
+  // A client may apply it together with the chunks of this many ticks. At least `age`.
+  std::size_t horizon = 0;
   ListRange additions;  // In ViewLists::additions.
 };
 

@@ -285,6 +285,11 @@ Candidates list_candidates(const RecordFormat& format, std::size_t value_index) 
   const ValueFormat& value = format.values[value_index];
   const auto self = static_cast<std::uint8_t>(value_index);
   const auto previous = static_cast<std::uint8_t>(value_index - 1);
+  if (format.source_count > format.values.size() && !value.has_role(ColumnRole::kPosition)) {
+    const auto earlier = static_cast<std::uint8_t>(format.values.size() + value_index);
+    return {{{{kPrediction, earlier}, {kPrediction, self}}},
+            {{{kPrediction, earlier}, {kPrediction, self}, {kResidual, previous}, {kSpeed}}}};
+  }
   if (value.has_role(ColumnRole::kVelocity)) {
     const bool is_second = value_index == 1;
     return {
@@ -319,9 +324,8 @@ std::uint16_t estimate_radius(const RecordRows& rows) {
 ModelFit fit_value(const RecordSample& sample, std::size_t value_index) {
   const RecordFormat& format = sample.format;
   const std::size_t row_count = sample.rows.row_count;
-  const bool is_addition = format.column_count < format.values.size();
   const auto is_useful = [&](ModelInput input) {
-    return input.kind >= (is_addition ? InputKind::kResidual : InputKind::kPrediction) &&
+    return input.kind >= (format.is_addition ? InputKind::kResidual : InputKind::kPrediction) &&
            is_input_available(input, format, value_index);
   };
   Points points;

@@ -6,44 +6,33 @@
 #define HWY_TARGET_INCLUDE "snapshot/encoder/payload_writer.cpp"
 #include <hwy/foreach_target.h>
 
-#include "world/simd-inl.h"
+#include "snapshot/kernels/bit_list-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 namespace {
 
-// These two work on a copy of the writer, which stays in registers.
-HWY_NOINLINE void append_subset(RangeWriter& output, SubsetModel& model, ConstMaskSpan set,
-                                const std::uint64_t* members) {
+// Returns the slots of the members, which it stores in `slots`. Like the next function, it works on
+// a copy of the writer, which stays in registers.
+HWY_NOINLINE Indices append_subset(RangeWriter& output, SubsetModel& model, ConstMaskSpan set,
+                                   const std::uint64_t* members, IndexBuffer& slots) {
+  const Indices listed = list_bits({members, set.size()}, slots.data());
   RangeWriter writer = output;
-  write_subset(writer, model, set, members);
+  write_subset(writer, model, set, members, listed);
   output = writer;
+  return listed;
 }
 
-HWY_NOINLINE void append_records(RangeWriter& output, const Piece* pieces,
-                                 const std::uint32_t* first_pieces, ConstMaskSpan slots) {
+HWY_NOINLINE void append_records(RangeWriter& output, const SharedRecords& records,
+                                 const RecordSet& set, const TypePlan& type, Indices slots) {
   RangeWriter writer = output;
-  for (const std::uint64_t word : slots) {
-    for (std::uint64_t bits = word; bits != 0; bits &= bits - 1) {
-      write_record(writer, pieces, first_pieces[std::countr_zero(bits)]);
-    }
-    first_pieces += 64;
+  const Piece* const pieces = records.get_pieces();
+  const std::uint32_t* const first_pieces = set.first_pieces.data();
+  const std::size_t first_index = type.range.first_index;
+  for (const std::size_t slot : slots) {
+    write_record(writer, pieces, first_pieces[first_index + slot]);
   }
   output = writer;
-}
-
-// Writes which objects of `type` in `kept` have a record in `set`, and then those records.
-void append_updates(RangeWriter& writer, SubsetModel& model, const TypePlan& type,
-                    ConstMaskSpan kept, const RecordSet& set, const Piece* pieces) {
-  const ConstMaskSpan candidates = get_blocks(kept, type.range);
-  const std::uint64_t* updated = set.objects.data() + type.range.first_index / 64;
-  MaskBuffer members;
-  for (std::size_t block = 0; block < candidates.size(); ++block) {
-    members[block] = candidates[block] & updated[block];
-  }
-  append_subset(writer, model, candidates, members.data());
-  append_records(writer, pieces, set.first_pieces.data() + type.range.first_index,
-                 std::span(members).first(candidates.size()));
 }
 
 class ChunkWriter {
@@ -52,11 +41,11 @@ class ChunkWriter {
               std::byte* output)
       : request_(request), chunk_(chunk), context_(context), writer_(output) {}
 
-  void write_header(bool restarts) {
+  void write_header() {
     const CodecPlan& plan = request_.plan;
-    writer_.write_flag(restarts, kRestartProbability);
-    if (restarts) {
-      context_.model.reset(plan.types.size());
+    writer_.write_flag(chunk_.restarts, kRestartProbability);
+    if (chunk_.restarts) {
+      context_.model.reset(plan.types.size(), plan.block_count);
       context_.table_versions.assign(request_.tables.get_versions().size(), 0);
       for (const TypePlan& type : plan.types) {
         const ColumnSet columns = request_.division.formats.get_direct_columns(type);
@@ -84,6 +73,9 @@ class ChunkWriter {
                                 is_anchored ? RecordClass::kSpawn : RecordClass::kAbsolute));
     }
     update_tables(RecordClass::kChained, chunk_.age, chunk_.kept);
+    if (!chunk_.updated.empty()) {
+      update_tables(RecordClass::kFollowUp, 1, chunk_.updated);
+    }
     if (precedes_direct_section) {
       update_tables(RecordClass::kDirect, view.age, view.kept);
       for (const auto [index, age] :
@@ -95,8 +87,10 @@ class ChunkWriter {
   }
 
   ByteSpan write_objects() {
+    write_late_despawns();
     for (const TypePlan& type : request_.plan.types) {
-      write_changes(type, context_.model.types[type.id.index]);
+      write_membership(type, context_.model.types[type.id.index]);
+      write_updates(type, context_.model.types[type.id.index]);
     }
     for (const std::size_t index : get_additions()) {
       write_addition(index);
@@ -138,32 +132,93 @@ class ChunkWriter {
     }
   }
 
+  [[nodiscard]] bool is_in_stream() const { return &chunk_ == &request_.view.stream_chunk; }
+
+  // A client that misses the view in which an object left must learn if it has despawned since.
+  void write_late_despawns() {
+    const auto tick = static_cast<std::uint16_t>(request_.world.get_tick());
+    const auto index_bits =
+        static_cast<unsigned>(std::bit_width(request_.plan.layout->index_count));
+    if (is_in_stream()) {
+      std::erase_if(request_.view.stream->departures, [&](Departure departure) HWY_ATTR {
+        if (static_cast<std::uint16_t>(tick - departure.tick) >= chunk_.horizon ||
+            test_bit(request_.view.visible, departure.index)) {
+          return true;
+        }
+        if (request_.window.get_spawn_ages()[departure.index] >= chunk_.age) {
+          return false;
+        }
+        writer_.write_flag(true, context_.model.has_late_despawn);
+        writer_.write_bits(departure.index, index_bits);
+        return true;
+      });
+    }
+    writer_.write_flag(false, context_.model.has_late_despawn);
+  }
+
   // An addition implies the despawn of the previous object at its index.
-  void write_changes(const TypePlan& type, ChunkModel::TypeModel& model) {
+  void write_membership(const TypePlan& type, ChunkModel::TypeModel& model) {
     const ConstMaskSpan visible = get_blocks(ConstMaskSpan(request_.view.visible), type.range);
     const std::uint64_t* previous = chunk_.previous.data() + type.range.first_index / 64;
     const std::uint64_t* kept = chunk_.kept.data() + type.range.first_index / 64;
     MaskBuffer added;
     MaskBuffer removed;
     MaskBuffer remaining;
+    std::uint64_t any_bits = 0;
     for (std::size_t block = 0; block < visible.size(); ++block) {
-      added[block] = visible[block] ^ kept[block];
-      removed[block] = previous[block] & ~visible[block];
+      any_bits |= added[block] = visible[block] ^ kept[block];
+      any_bits |= removed[block] = previous[block] & ~visible[block];
       remaining[block] = removed[block] | kept[block];
     }
-    append_subset(writer_, model.additions, get_all_slots(type.range), added.data());
-    append_subset(writer_, model.removals, std::span(remaining).first(visible.size()),
-                  removed.data());
-    const std::uint8_t* spawn_ages =
-        request_.window.get_spawn_ages().data() + type.range.first_index;
-    for_each_bit(std::span(removed).first(visible.size()), [&](std::size_t slot) HWY_ATTR {
-      writer_.write_flag(spawn_ages[slot] < chunk_.age, model.is_despawned);
-    });
-    if (chunk_.age != 0 &&
-        !request_.division.formats.get_format(type, RecordClass::kChained).values.empty()) {
-      append_updates(writer_, model.updates, type, chunk_.kept,
-                     request_.records.get_set(RecordClass::kChained, chunk_.age),
-                     request_.records.get_pieces());
+    writer_.write_flag(any_bits != 0, model.has_membership_changes);
+    if (any_bits == 0) {
+      return;
+    }
+    append_subset(writer_, model.additions, get_all_slots(type.range), added.data(), slots_);
+    const Indices slots =
+        append_subset(writer_, model.removals, std::span(remaining).first(visible.size()),
+                      removed.data(), slots_);
+    for (const std::size_t slot : slots) {
+      const auto index = static_cast<std::uint16_t>(type.range.first_index + slot);
+      const bool is_despawned = request_.window.get_spawn_ages()[index] < chunk_.age;
+      writer_.write_flag(is_despawned, model.is_despawned);
+      if (!is_despawned && is_in_stream()) {
+        request_.view.stream->departures.push_back(
+            {index, static_cast<std::uint16_t>(request_.world.get_tick())});
+      }
+    }
+  }
+
+  void write_updates(const TypePlan& type, ChunkModel::TypeModel& model) {
+    if (chunk_.age == 0 ||
+        request_.division.formats.get_format(type, RecordClass::kChained).values.empty()) {
+      return;
+    }
+    const ConstMaskSpan kept = get_blocks(ConstMaskSpan(chunk_.kept), type.range);
+    const MaskSpan updated = get_blocks(MaskSpan(context_.model.updated), type.range);
+    const std::array sets{&request_.records.get_set(RecordClass::kFollowUp, 1),
+                          &request_.records.get_set(RecordClass::kChained, chunk_.age)};
+    std::array<MaskBuffer, 2> candidates;
+    std::array<MaskBuffer, 2> members;
+    const std::uint64_t follow_up_bits = chunk_.updated.empty() ? 0 : ~std::uint64_t{0};
+    const std::uint64_t single_tick_bits = chunk_.age == 1 ? ~std::uint64_t{0} : 0;
+    const std::uint64_t* records = sets[1]->objects.data() + type.range.first_index / 64;
+    const std::uint64_t* follow_ups =
+        chunk_.updated.empty() ? records : sets[0]->objects.data() + type.range.first_index / 64;
+    std::uint64_t any_bits = 0;
+    for (std::size_t block = 0; block < kept.size(); ++block) {
+      candidates[0][block] = kept[block] & updated[block] & follow_up_bits;
+      candidates[1][block] = kept[block] ^ candidates[0][block];
+      any_bits |= members[0][block] = candidates[0][block] & follow_ups[block];
+      any_bits |= members[1][block] = candidates[1][block] & records[block];
+      updated[block] = (members[0][block] | members[1][block]) & single_tick_bits;
+    }
+    writer_.write_flag(any_bits != 0, model.has_updates);
+    for (std::size_t kind = 0; any_bits != 0 && kind < sets.size(); ++kind) {
+      const Indices slots = append_subset(writer_, kind == 0 ? model.follow_ups : model.updates,
+                                          std::span(candidates[kind]).first(kept.size()),
+                                          members[kind].data(), slots_);
+      append_records(writer_, request_.records, *sets[kind], type, slots);
     }
   }
 
@@ -178,6 +233,21 @@ class ChunkWriter {
     if (spawn_age < chunk_.age) {
       writer_.write_bits(spawn_age, get_spawn_age_bits(chunk_.age));
       writer_.write_flag(is_anchored, model.is_anchored);
+    } else if (chunk_.age != 0) {
+      // It counts as spawned for a client whose previous view is older.
+      writer_.write_flag(spawn_age < chunk_.horizon, model.is_recent);
+      if (spawn_age < chunk_.horizon) {
+        writer_.write_number(spawn_age - static_cast<Word>(chunk_.age));
+      }
+    }
+    const std::uint16_t generation = request_.world.get_id(index).generation;
+    bool is_successor = false;
+    if (chunk_.age == 1 && spawn_age == 0 && test_bit(chunk_.previous, index)) {
+      is_successor = generation == request_.window.get_old_generation(index) + 1;
+      writer_.write_flag(is_successor, model.generations.is_successor);
+    }
+    if (!is_successor) {
+      model.generations.write_generation(writer_, generation);
     }
     const RecordSet& set =
         records.get_set(is_anchored ? RecordClass::kSpawn : RecordClass::kAbsolute);
@@ -188,14 +258,15 @@ class ChunkWriter {
   const ChunkPlan& chunk_;
   ChunkContext& context_;
   RangeWriter writer_;
+  IndexBuffer slots_;
 };
 
 }  // namespace
 
 ByteSpan write_chunk(const PayloadRequest& request, const ChunkPlan& chunk, ChunkContext& context,
-                     bool restarts, bool precedes_direct_section, std::byte* output) {
+                     bool precedes_direct_section, std::byte* output) {
   ChunkWriter writer(request, chunk, context, output);
-  writer.write_header(restarts);
+  writer.write_header();
   writer.write_tables(precedes_direct_section);
   return writer.write_objects();
 }
@@ -206,9 +277,15 @@ ByteSpan write_direct_section(const PayloadRequest& request, std::byte* output) 
   RangeWriter writer(output);
   for (const TypePlan& type : request.plan.types) {
     if (view.age != 0 && request.division.formats.get_direct_columns(type) != 0) {
+      const RecordSet& set = records.get_set(RecordClass::kDirect, view.age);
+      const ConstMaskSpan kept = get_blocks(ConstMaskSpan(view.kept), type.range);
+      MaskBuffer members;
+      std::ranges::transform(kept, get_blocks(ConstMaskSpan(set.objects), type.range),
+                             members.begin(), std::bit_and());
       SubsetModel model = kDirectSubsetModel;
-      append_updates(writer, model, type, view.kept,
-                     records.get_set(RecordClass::kDirect, view.age), records.get_pieces());
+      IndexBuffer slots;
+      append_records(writer, records, set, type,
+                     append_subset(writer, model, kept, members.data(), slots));
     }
   }
   FlagModel is_updated;
@@ -251,13 +328,11 @@ void extend_stream(const PayloadRequest& request, WriterScratch& scratch) {
   const ClientView& view = request.view;
   ViewerStream& stream = *view.stream;
   if (view.stream_chunk.age != 0) {
-    const bool restarts = stream.get_boundaries().back().is_standalone ||
-                          stream.format_version != request.division.version;
     stream.format_version = request.division.version;
     stream.append_chunk(request.world.get_tick(),
                         HWY_DYNAMIC_DISPATCH(write_chunk)(
-                            request, view.stream_chunk, stream.context, restarts,
-                            !view.is_standalone, reserve_section(request.plan, scratch.chunk)),
+                            request, view.stream_chunk, stream.context, !view.is_standalone,
+                            reserve_section(request.plan, scratch.chunk)),
                         view.stream_chunk.additions.select(request.lists.additions));
   } else if (stream.get_boundaries().empty()) {
     stream.append_chunk(request.world.get_tick(), {}, {});
@@ -292,7 +367,7 @@ void write_payload(const PayloadRequest& request, WriterScratch& scratch, Bytes&
     view.stream->mark_standalone();
     writer.write_varint(0);
     writer.write_sized_bytes(HWY_DYNAMIC_DISPATCH(write_chunk)(
-        request, view.standalone_chunk, scratch.standalone_context, true, true,
+        request, view.standalone_chunk, scratch.standalone_context, true,
         reserve_section(request.plan, scratch.chunk)));
   } else {
     write_window(request, output);

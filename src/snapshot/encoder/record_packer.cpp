@@ -1,4 +1,4 @@
-// The compiler vectorizes all loops but that of `append_errors`.
+// The compiler vectorizes the loops over single rows.
 #include "snapshot/encoder/record_packer.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -21,7 +21,7 @@ class BatchPacker {
       : format_(format), rows_(rows), pieces_(pieces) {
     const std::size_t first = pieces.size();
     pieces.resize(first + rows.row_count);
-    for (std::size_t row = 0; row < rows.row_count; ++row) {
+    for (std::size_t row = 0; row < (rows.row_count + 15) / 16 * 16; ++row) {
       open_pieces_[row] = static_cast<std::uint32_t>(first + row);
       lows_[row] = Interval().low;
       widths_[row] = Interval().width;
@@ -31,7 +31,8 @@ class BatchPacker {
   void append_value(std::size_t value_index, const ValueModel& model) {
     select_leaves(value_index, model);
     compute_errors(value_index, model);
-    append_errors();
+    compute_symbols();
+    append_symbols();
     for (std::size_t row = 0; model.has_raw_sign() && row < rows_.row_count; ++row) {
       append_units(row, signs_[row], 1, 1);
     }
@@ -85,17 +86,75 @@ class BatchPacker {
     }
   }
 
-  void append_errors() {
-    const CurveTable& curves = get_curves();
-    const std::size_t row_count = rows_.row_count;
+  // The vector form of to_token and of Distribution.
+  void compute_symbols() {
+    const UnsignedTag tag;
+    const IntTag int_tag;
+    const auto* curves = reinterpret_cast<const std::int32_t*>(get_curves().data());
+    const UnsignedVector one = broadcast(1);
+    const UnsignedVector low_half = broadcast(UINT16_MAX);
+    std::fill_n(errors_.begin() + rows_.row_count, (0 - rows_.row_count) % hn::Lanes(tag), 0);
+    for (std::size_t row = 0; row < rows_.row_count; row += hn::Lanes(tag)) {
+      const UnsignedVector errors = load_words(&errors_[row]);
+      const UnsignedVector magnitudes = hn::BitCast(tag, hn::Abs(hn::BitCast(int_tag, errors)));
+      // Clearing the bit below each set bit keeps the conversion from rounding up.
+      const UnsignedVector halves = hn::ShiftRight<1>(magnitudes) | one;
+      const auto floats =
+          hn::ConvertTo(hn::Rebind<float, IntTag>(),
+                        hn::BitCast(int_tag, hn::AndNot(hn::ShiftRight<1>(halves), halves)));
+      const UnsignedVector offset_bits =
+          hn::ShiftRight<23>(hn::BitCast(tag, floats)) - broadcast(127);
+      const UnsignedVector top_bits = magnitudes >> offset_bits;
+      const UnsignedVector tokens = offset_bits + offset_bits + top_bits;
+      const UnsignedVector distributions = load_words(&distributions_[row]);
+      const UnsignedVector zero_frequencies = distributions & low_half;
+      const UnsignedVector offsets =
+          hn::ShiftRight<16>(distributions) * broadcast(sizeof(Curve)) + tokens + tokens;
+      const UnsignedVector pairs =
+          hn::BitCast(tag, hn::GatherOffset(int_tag, curves, hn::BitCast(int_tag, offsets)));
+      const UnsignedVector shares =
+          broadcast((1U << kFrequencyBits) - kTokenCount) - zero_frequencies;
+      const UnsignedVector bases = zero_frequencies + tokens;
+      const UnsignedVector starts = hn::IfThenZeroElse(
+          tokens == hn::Zero(tag),
+          bases - one + hn::ShiftRight<kFrequencyBits>((pairs & low_half) * shares));
+      store_words(starts, &starts_[row]);
+      store_words(
+          bases + hn::ShiftRight<kFrequencyBits>(hn::ShiftRight<16>(pairs) * shares) - starts,
+          &frequencies_[row]);
+      store_words(offset_bits + hn::Min(tokens, one), &raw_bit_counts_[row]);
+      store_words(
+          hn::ShiftLeft<1>(magnitudes - (top_bits << offset_bits)) | hn::ShiftRight<31>(errors),
+          &raw_bits_[row]);
+    }
+  }
+
+  // Most rows have room for the symbol in their open piece. The others are then done one by one.
+  void append_symbols() {
+    const UnsignedTag tag;
+    const std::size_t row_count = (rows_.row_count + hn::Lanes(tag) - 1) & (0 - hn::Lanes(tag));
+    std::int32_t any_full = 0;
     for (std::size_t row = 0; row < row_count; ++row) {
-      const Word magnitude = get_magnitude(errors_[row]);
-      const unsigned token = to_token(magnitude);
-      const auto distribution = std::bit_cast<Distribution>(distributions_[row]);
-      const Word start = distribution.get_token_start(curves, token);
-      append_units(row, start, distribution.get_token_end(curves, token) - start, kFrequencyBits);
-      const Word offset = magnitude - get_first_magnitude(token);
-      append_units(row, 2 * offset + (errors_[row] < 0 ? 1 : 0), 1, get_raw_bits(token));
+      const std::uint64_t width = widths_[row];
+      const std::uint64_t unit = width >> kFrequencyBits;
+      const std::uint64_t raw_unit = unit * static_cast<Word>(frequencies_[row]) >>
+                                     std::uint64_t{static_cast<Word>(raw_bit_counts_[row])};
+      const std::uint64_t offset =
+          unit * static_cast<Word>(starts_[row]) + raw_unit * static_cast<Word>(raw_bits_[row]);
+      const std::uint64_t fits =
+          std::min(unit, raw_unit) >= kMinIntervalWidth ? ~std::uint64_t{0} : 0;
+      lows_[row] += offset & fits;
+      widths_[row] = (raw_unit & fits) | (width & ~fits);
+      any_full |= is_full_[row] = static_cast<std::int32_t>(~fits);
+    }
+    for (std::size_t first = 0; any_full != 0 && first < row_count; first += hn::Lanes(tag)) {
+      std::uint64_t bits = to_bits(tag, load_words(&is_full_[first]) != hn::Zero(tag));
+      for (bits &= make_low_mask(std::min(rows_.row_count - first, hn::Lanes(tag))); bits != 0;
+           bits &= bits - 1) {
+        const std::size_t row = first + static_cast<std::size_t>(std::countr_zero(bits));
+        append_units(row, starts_[row], frequencies_[row], kFrequencyBits);
+        append_units(row, raw_bits_[row], 1, raw_bit_counts_[row]);
+      }
     }
   }
 
@@ -128,6 +187,11 @@ class BatchPacker {
   RowArray<std::int32_t> distributions_;
   RowArray<std::int32_t> errors_;
   RowArray<Word> signs_;
+  RowArray<std::int32_t> starts_;
+  RowArray<std::int32_t> frequencies_;
+  RowArray<std::int32_t> raw_bit_counts_;
+  RowArray<std::int32_t> raw_bits_;
+  RowArray<std::int32_t> is_full_;
 };
 
 }  // namespace

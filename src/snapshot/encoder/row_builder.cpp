@@ -1,7 +1,5 @@
 #include "snapshot/encoder/row_builder.h"
 
-#include "world/world_access.h"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "snapshot/encoder/row_builder.cpp"
 #include <hwy/foreach_target.h>
@@ -78,17 +76,29 @@ RecordRows RowBuilder::build_updates(const RecordFormat& format, const World& wo
   return rows;
 }
 
-RecordRows RowBuilder::build_absolutes(const TypePlan& type, const RecordFormat& format,
-                                       const World& world, Indices slots) {
+void RowBuilder::add_previous_residuals(const RecordFormat& format, const ChangeWindow& previous,
+                                        Indices slots) {
+  const RecordRows rows{words_.data(), kStride, slots.size()};
+  for (std::size_t index = 0; index < format.column_count; ++index) {
+    const ColumnPlan& column = *format.values[index].column;
+    const Word offset = column.motion.is_linear ? 0 : column.motion.acceleration;
+    const Word mask = column.role == ColumnRole::kPosition ? 0 : ~Word{0};
+    std::ranges::transform(
+        slots, rows.get_predictions(format.column_count + index), [&](std::size_t slot) {
+          const auto change = static_cast<Word>(previous.get_residuals()[column.first_word + slot]);
+          return extend_sign((change - offset) & mask, column.value_mask);
+        });
+  }
+}
+
+RecordRows RowBuilder::build_absolutes(const RecordFormat& format, const World& world,
+                                       Indices slots) {
   const RecordRows rows = start_rows(slots.size(), 1);
-  const std::uint16_t* generations = &WorldAccess::get_generations(world)[type.range.first_index];
-  for (std::size_t index = 0; index <= format.column_count; ++index) {
+  for (std::size_t index = 0; index < format.column_count; ++index) {
     const ValueFormat& value = format.values[index];
     std::fill_n(rows.get_predictions(index), slots.size(), 0);
     std::ranges::transform(slots, rows.get_residuals(index), [&](std::size_t slot) {
-      return extend_sign(value.column != nullptr
-                             ? static_cast<Word>(world.get_words()[value.column->first_word + slot])
-                             : generations[slot],
+      return extend_sign(static_cast<Word>(world.get_words()[value.column->first_word + slot]),
                          value.mask);
     });
   }
@@ -99,8 +109,8 @@ RecordRows RowBuilder::build_spawns(const CodecPlan& plan, const TypePlan& type,
                                     const RecordFormat& format, const World& world,
                                     const ChangeWindow& window, const std::uint16_t* anchor_indices,
                                     Indices slots) {
-  const RecordRows rows = build_absolutes(type, format, world, slots);
-  const std::size_t anchor_value = format.column_count + 1;
+  const RecordRows rows = build_absolutes(format, world, slots);
+  const std::size_t anchor_value = format.column_count;
   for (std::size_t row = 0; row < slots.size(); ++row) {
     const std::size_t object_index = type.range.first_index + slots[row];
     const Word age = window.get_spawn_ages()[object_index];
@@ -113,8 +123,7 @@ RecordRows RowBuilder::build_spawns(const CodecPlan& plan, const TypePlan& type,
           column.value_mask);
     }
     rows.get_predictions(anchor_value)[row] = 0;
-    rows.get_residuals(anchor_value)[row] =
-        extend_sign(anchor_indices[object_index], kGenerationMask);
+    rows.get_residuals(anchor_value)[row] = extend_sign(anchor_indices[object_index], kAnchorMask);
   }
   return rows;
 }

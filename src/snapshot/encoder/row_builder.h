@@ -13,8 +13,10 @@ class RowBuilder {
   // Against the window's baseline. The objects must have existed since then.
   RecordRows build_updates(const RecordFormat& format, const World& world,
                            const ChangeWindow& window, Indices slots);
-  RecordRows build_absolutes(const TypePlan& type, const RecordFormat& format, const World& world,
-                             Indices slots);
+  // Adds the sources of a follow-up to the last rows. `previous` has loaded the previous tick.
+  void add_previous_residuals(const RecordFormat& format, const ChangeWindow& previous,
+                              Indices slots);
+  RecordRows build_absolutes(const RecordFormat& format, const World& world, Indices slots);
   // `anchor_indices` is by object index.
   RecordRows build_spawns(const CodecPlan& plan, const TypePlan& type, const RecordFormat& format,
                           const World& world, const ChangeWindow& window,
@@ -26,7 +28,7 @@ class RowBuilder {
 
   RecordRows start_rows(std::size_t row_count, std::size_t age);
 
-  alignas(64) std::array<std::int32_t, RecordRows::count_arrays(kMaxValueCount) * kStride> words_;
+  alignas(64) std::array<std::int32_t, RecordRows::count_arrays(kMaxSourceCount) * kStride> words_;
 };
 
 // Overwrites `slots` with the objects of `type` that have existed since the window's baseline, and

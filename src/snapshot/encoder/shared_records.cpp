@@ -15,6 +15,14 @@ void unite_masks(ConstMaskSpan source, std::uint64_t* HWY_RESTRICT target) {
   }
 }
 
+void unite_follow_ups(ConstMaskSpan kept, const std::uint64_t* updated,
+                      std::uint64_t* HWY_RESTRICT follow_ups, std::uint64_t* HWY_RESTRICT others) {
+  for (std::size_t block = 0; block < kept.size(); ++block) {
+    follow_ups[block] |= kept[block] & updated[block];
+    others[block] |= kept[block] & ~updated[block];
+  }
+}
+
 Indices list_slots(ConstMaskSpan slots, std::uint16_t* output) { return list_bits(slots, output); }
 
 // Lists the slots of the rows that have a residual in `output`, and removes the others from `mask`.
@@ -53,6 +61,7 @@ namespace tickwire {
 namespace {
 
 HWY_EXPORT(unite_masks);
+HWY_EXPORT(unite_follow_ups);
 HWY_EXPORT(list_slots);
 HWY_EXPORT(select_changed);
 
@@ -67,7 +76,7 @@ void SharedRecords::start_tick(const TickHistory& history, const RecordFormats& 
   window_ = &window;
   tables_ = &tables;
   anchor_finder_.emplace(history);
-  for (RecordSet& set : std::span(sets_).first(2 * (max_age_ + 1))) {
+  for (RecordSet& set : std::span(sets_).first(kSetsPerAge * (max_age_ + 1))) {
     set.is_used = false;
   }
   max_age_ = 0;
@@ -104,7 +113,11 @@ void SharedRecords::add_view(const ClientView& view, const ViewLists& lists) {
 }
 
 void SharedRecords::add_chunk(const ChunkPlan& chunk, const ViewLists& lists) {
-  if (chunk.age != 0) {
+  if (!chunk.updated.empty()) {
+    HWY_DYNAMIC_DISPATCH(unite_follow_ups)(chunk.kept, chunk.updated.data(),
+                                           use_set(RecordClass::kFollowUp, 1).data(),
+                                           use_set(RecordClass::kChained, 1).data());
+  } else if (chunk.age != 0) {
     HWY_DYNAMIC_DISPATCH(unite_masks)(chunk.kept, use_set(RecordClass::kChained, chunk.age).data());
   }
   const std::array masks{use_set(RecordClass::kAbsolute), use_set(RecordClass::kSpawn)};
@@ -128,7 +141,11 @@ void SharedRecords::encode_additions() {
 }
 
 void SharedRecords::encode_updates(std::size_t age) {
-  for (const RecordClass record_class : {RecordClass::kChained, RecordClass::kDirect}) {
+  if (age == 1 && !is_empty(use_set(RecordClass::kFollowUp, 1))) {
+    previous_tick_.load_previous_tick(*history_);
+  }
+  for (const RecordClass record_class :
+       {RecordClass::kFollowUp, RecordClass::kChained, RecordClass::kDirect}) {
     if (get_set(record_class, age).is_used) {
       window_->extend_to(age);
       encode_set(record_class, age);
@@ -166,7 +183,7 @@ void SharedRecords::encode_batch(const TypePlan& type, RecordClass record_class,
   RecordRows rows;
   std::array<std::uint16_t, kMaxBatchRowCount> changed_slots;
   if (record_class == RecordClass::kAbsolute) {
-    rows = builder_.build_absolutes(type, format, world, slots);
+    rows = builder_.build_absolutes(format, world, slots);
   } else if (record_class == RecordClass::kSpawn) {
     rows = builder_.build_spawns(history_->get_plan(), type, format, world, *window_,
                                  anchor_indices_.data(), slots);
@@ -181,6 +198,9 @@ void SharedRecords::encode_batch(const TypePlan& type, RecordClass record_class,
     if (changed.size() < slots.size()) {
       slots = changed;
       rows = builder_.build_updates(format, world, *window_, slots);
+    }
+    if (record_class == RecordClass::kFollowUp) {
+      builder_.add_previous_residuals(format, previous_tick_, slots);
     }
   }
   std::uint32_t* const first_pieces = &set.first_pieces[type.range.first_index];

@@ -41,11 +41,12 @@ class SharedRecords {
   [[nodiscard]] RowBuilder& get_builder() { return builder_; }
 
  private:
+  static constexpr std::size_t kSetsPerAge = 3;
   static constexpr std::uint16_t kNoAnchor = UINT16_MAX;
 
   // Additions have age 0.
   static std::size_t locate_set(RecordClass record_class, std::size_t age) {
-    return 2 * age + static_cast<std::size_t>(record_class) % 2;
+    return kSetsPerAge * age + static_cast<std::size_t>(record_class) % kSetsPerAge;
   }
   MaskSpan use_set(RecordClass record_class, std::size_t age = 0);
   void add_chunk(const ChunkPlan& chunk, const ViewLists& lists);
@@ -58,11 +59,12 @@ class SharedRecords {
   AdaptiveTables* tables_ = nullptr;
   std::optional<AnchorFinder> anchor_finder_;
   std::size_t max_age_ = 0;
-  std::array<RecordSet, 2 * (kMaxBaselineAge + 1)> sets_;
+  std::array<RecordSet, kSetsPerAge*(kMaxBaselineAge + 1)> sets_;
   std::vector<Piece> pieces_;
   std::vector<std::uint16_t> anchor_indices_;  // By object index, for those of `searched_`.
   MaskBuffer searched_;
   IndexBuffer slots_;
+  ChangeWindow previous_tick_;
   RowBuilder builder_;
 };
 

@@ -123,7 +123,13 @@ void ViewPlanner::plan_stream_chunk(ClientView& view, ChangeWindow& window,
   if (chunk.age == 0) {
     return;
   }
-  window.scan_ticks(chunk.age);
+  chunk.horizon = history_.get_newest_world().get_tick() - boundaries.front().tick;
+  window.scan_ticks(chunk.horizon);
+  chunk.restarts =
+      boundaries.back().is_standalone || view.stream->format_version != division_.version;
+  if (!chunk.restarts && chunk.age == 1) {
+    chunk.updated = view.stream->context.model.updated;
+  }
   chunk.previous = view.stream->visible;
   HWY_DYNAMIC_DISPATCH(compute_kept)
   (view.visible, chunk.previous.data(), window.get_replaced(chunk.age).data(), chunk.kept.data());
@@ -141,7 +147,7 @@ void ViewPlanner::plan_stream_chunk(ClientView& view, ChangeWindow& window,
 
 void ViewPlanner::plan_standalone_chunk(ClientView& view, ChangeWindow& window, ViewLists& lists) {
   ChunkPlan& chunk = view.standalone_chunk;
-  chunk.age = view.age;
+  chunk.age = chunk.horizon = view.age;
   chunk.kept = view.kept;
   ViewerStream& stream = *view.stream;
   if (view.stream_chunk.age != 0) {

@@ -4,6 +4,7 @@ namespace tickwire {
 
 ViewerStream::ViewerStream() {
   constexpr std::size_t kUsualChunkCount = 32;
+  departures.reserve(4 * kUsualChunkCount);
   boundaries_.reserve(kUsualChunkCount);
   bytes_.reserve(64 * kUsualChunkCount);
   additions_.reserve(8 * kUsualChunkCount);
@@ -28,6 +29,7 @@ void ViewerStream::discard_before(Tick tick) {
 
 void ViewerStream::clear() {
   seen.clear();
+  departures.clear();
   boundaries_.clear();
   bytes_.clear();
   additions_.clear();
@@ -52,10 +54,12 @@ void ViewerStream::prefetch_for_write() const {
   prefetch_end(bytes_);
   prefetch_elements(context.model.types);
   prefetch_elements(context.table_versions);
+  prefetch_elements(departures);
 }
 
 void ViewerStream::prefetch_for_plan() const {
   prefetch_elements(visible);
+  prefetch_elements(context.model.updated);
   prefetch_elements(boundaries_);
   prefetch_elements(additions_);
 }

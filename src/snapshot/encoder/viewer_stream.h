@@ -12,6 +12,11 @@ struct ChunkContext {
   std::vector<std::uint16_t> table_versions;
 };
 
+struct Departure {
+  std::uint16_t index = 0;
+  std::uint16_t tick = 0;  // Of the first view without the object, modulo 2^16.
+};
+
 class ViewerStream {
  public:
   // A tick that was encoded for the viewer. A chunk leads to it from the previous boundary.
@@ -56,6 +61,8 @@ class ViewerStream {
   std::vector<std::uint64_t> seen;
   std::uint32_t format_version = 0;  // At the last restart.
   ChunkContext context;
+  // The live objects that have left the view since the oldest boundary.
+  std::vector<Departure> departures;
 
  private:
   std::vector<Boundary> boundaries_;

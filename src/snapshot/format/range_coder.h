@@ -77,9 +77,9 @@ class RangeWriter {
   void write_number(std::uint32_t value) {
     const std::uint64_t biased = std::uint64_t{value} + 1;
     const auto suffix_bits = static_cast<unsigned>(std::bit_width(biased >> 1));
-    for (unsigned bit = 0; bit <= suffix_bits; ++bit) {
-      write_bits(bit == suffix_bits ? 1 : 0, 1);
-    }
+    // The prefix is a run of zeros and a one. The longest has no one.
+    const std::uint64_t unit_count = std::uint64_t{1} << 31 >> suffix_bits;
+    write_units(unit_count, std::max<std::uint64_t>(unit_count, 1), 32);
     write_bits(static_cast<std::uint32_t>(biased & make_low_mask(suffix_bits)), suffix_bits);
   }
 
@@ -163,10 +163,9 @@ class RangeReader {
 
   // Fails, and returns 0, if the number exceeds `max_value`.
   std::uint32_t read_number(std::uint32_t max_value = UINT32_MAX) {
-    unsigned suffix_bits = 0;
-    while (read_bits(1) == 0 && suffix_bits < 32) {
-      ++suffix_bits;
-    }
+    const auto suffix_bits = static_cast<unsigned>(32 - std::bit_width(peek_unit(32)));
+    const std::uint64_t unit_count = std::uint64_t{1} << 31 >> suffix_bits;
+    skip_units(unit_count, std::max<std::uint64_t>(unit_count, 1), 32);
     const std::uint64_t value = read_bits(suffix_bits) + make_low_mask(suffix_bits);
     if (value > max_value) {
       fail();

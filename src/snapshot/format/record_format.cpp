@@ -12,9 +12,8 @@ ColumnSet get_spatial_columns(const TypePlan& type) {
   return columns;
 }
 
-RecordFormat::RecordFormat(const TypePlan& type, RecordClass record_class,
-                           ColumnSet direct_columns) {
-  const bool is_addition = record_class < RecordClass::kChained;
+RecordFormat::RecordFormat(const TypePlan& type, RecordClass record_class, ColumnSet direct_columns)
+    : is_addition(record_class < RecordClass::kFollowUp) {
   for (const std::uint8_t index : type.public_columns) {
     const ColumnPlan& column = type.columns[index];
     if (!is_addition &&
@@ -30,14 +29,15 @@ RecordFormat::RecordFormat(const TypePlan& type, RecordClass record_class,
     values.push_back(value);
   }
   column_count = values.size();
-  values.resize(column_count + (is_addition ? 1 : 0) +
-                (record_class == RecordClass::kSpawn ? 1 : 0));
+  values.resize(column_count + (record_class == RecordClass::kSpawn ? 1 : 0));
+  source_count = values.size() * (record_class == RecordClass::kFollowUp ? 2 : 1);
 }
 
 RecordFormats::RecordFormats(const CodecPlan& plan) {
   for (const TypePlan& type : plan.types) {
     types_.push_back({.formats = {RecordFormat(type, RecordClass::kAbsolute, 0),
                                   RecordFormat(type, RecordClass::kSpawn, 0),
+                                  RecordFormat(type, RecordClass::kFollowUp, 0),
                                   RecordFormat(type, RecordClass::kChained, 0), RecordFormat()}});
   }
 }
@@ -53,7 +53,8 @@ bool RecordFormats::set_direct_columns(const TypePlan& type, ColumnSet columns) 
     return false;
   }
   entry.direct_columns = columns;
-  for (const RecordClass record_class : {RecordClass::kChained, RecordClass::kDirect}) {
+  for (const RecordClass record_class :
+       {RecordClass::kFollowUp, RecordClass::kChained, RecordClass::kDirect}) {
     entry.formats[static_cast<std::size_t>(record_class)] = {type, record_class, columns};
   }
   return true;

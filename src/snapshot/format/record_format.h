@@ -1,11 +1,12 @@
 // The values that each kind of record holds. A value is the residual of a column:
 //
 //   update     from the motion model, applied to an earlier state of the object
-//   absolute   from zero; the generation follows the columns
+//   absolute   from zero
 //   spawn      the same at the tick of the spawn, with the position and the owner relative to an
-//              anchor; the anchor's index follows the generation
+//              anchor, whose index is one more value
 //
-// An update has either the chained or the direct columns of its type.
+// An update has either the chained or the direct columns of its type. A follow-up is a chained
+// update over one tick, of an object that also had one in the tick before.
 #pragma once
 
 #include <algorithm>
@@ -14,8 +15,9 @@
 
 namespace tickwire {
 
-inline constexpr std::size_t kMaxValueCount = kMaxColumnsPerType + 2;
-inline constexpr Word kGenerationMask = 0xffff;
+inline constexpr std::size_t kMaxValueCount = kMaxColumnsPerType + 1;
+inline constexpr std::size_t kMaxSourceCount = 2 * kMaxColumnsPerType;
+inline constexpr Word kAnchorMask = 0xffff;
 
 // Bit N stands for the column `TypePlan::public_columns[N]`.
 using ColumnSet = std::uint64_t;
@@ -27,11 +29,11 @@ inline bool contains_column(ColumnSet columns, const ColumnPlan& column) {
 // Returns the columns that are all chained or all direct: those of the motions and the axes.
 [[nodiscard]] ColumnSet get_spatial_columns(const TypePlan& type);
 
-enum class RecordClass : std::uint8_t { kAbsolute, kSpawn, kChained, kDirect };
+enum class RecordClass : std::uint8_t { kAbsolute, kSpawn, kFollowUp, kChained, kDirect };
 
 struct ValueFormat {
-  const ColumnPlan* column = nullptr;  // Null for the generation and the anchor.
-  Word mask = kGenerationMask;
+  const ColumnPlan* column = nullptr;  // Null for the anchor.
+  Word mask = kAnchorMask;
   std::uint8_t velocity_index = 0;  // For a position: the value of its velocity, which is earlier.
 
   [[nodiscard]] bool has_role(ColumnRole role) const {
@@ -45,7 +47,10 @@ struct RecordFormat {
   RecordFormat(const TypePlan& type, RecordClass record_class, ColumnSet direct_columns);
 
   std::vector<ValueFormat> values;  // Velocities come first.
+  bool is_addition = false;
   std::size_t column_count = 0;
+  // The values, and for a follow-up as many more, whose predictions are the previous residuals.
+  std::size_t source_count = 0;
   std::size_t velocity_count = 0;
   std::size_t first_position_index = 0;  // Of the first value with ColumnRole::kPosition.
 };
@@ -71,7 +76,7 @@ class RecordFormats {
  private:
   struct TypeFormats {
     ColumnSet direct_columns = 0;
-    std::array<RecordFormat, 4> formats;
+    std::array<RecordFormat, 5> formats;
   };
 
   std::vector<TypeFormats> types_;

@@ -41,7 +41,7 @@ void write_input(RangeWriter& writer, ModelInput input) {
 ModelInput read_input(RangeReader& reader, const RecordFormat& format, std::size_t value_index) {
   ModelInput input{static_cast<InputKind>(reader.read_bits(kInputKindBits))};
   if (input.kind != InputKind::kNone) {
-    input.source = static_cast<std::uint8_t>(reader.read_number(kMaxValueCount));
+    input.source = static_cast<std::uint8_t>(reader.read_number(kMaxSourceCount));
   }
   if (!is_input_available(input, format, value_index)) {
     reader.fail();
@@ -113,7 +113,7 @@ bool is_input_available(ModelInput input, const RecordFormat& format, std::size_
       return true;
     case InputKind::kPrediction:
     case InputKind::kDrift:
-      return input.source < format.values.size();
+      return input.source < format.source_count;
     case InputKind::kSpeed:
       return input.source == 0 && format.velocity_count >= 2;
     case InputKind::kResidual:

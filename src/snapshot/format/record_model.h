@@ -20,7 +20,9 @@ struct RecordRows {
   }
   // The ticks that each prediction spans; 1 for additions.
   [[nodiscard]] std::int32_t* get_ages() const { return words; }
-  static constexpr std::size_t count_arrays(std::size_t value_count) { return 2 * value_count + 1; }
+  static constexpr std::size_t count_arrays(std::size_t source_count) {
+    return 2 * source_count + 1;
+  }
 
   std::int32_t* words = nullptr;
   std::size_t stride = 0;
@@ -166,9 +168,9 @@ inline const ValueModel& get_model(const RecordTable& table, std::size_t value_i
   return table.empty() ? kDefaultModel : table[value_index];
 }
 
-// Each type has a table for absolute records, one for spawns, and two for each range of ages.
+// Each type has a table for each of the first three classes, and two for each range of ages.
 inline constexpr std::size_t kAgeRangeCount = 13;
-inline constexpr std::size_t kTablesPerType = 2 + 2 * kAgeRangeCount;
+inline constexpr std::size_t kTablesPerType = 3 + 2 * kAgeRangeCount;
 inline constexpr std::size_t kMaxValueModelBytes = 320;
 
 // The ranges are half octaves: 1, 2, 3, 4-5, 6-7, 8-11, ..., 96-128.
@@ -181,7 +183,7 @@ inline std::size_t locate_table(const TypePlan& type, RecordClass record_class,
 
 inline RecordClass get_table_class(std::size_t table_index) {
   const std::size_t offset = table_index % kTablesPerType;
-  return static_cast<RecordClass>(offset < 2 ? offset : 2 + offset % 2);
+  return static_cast<RecordClass>(offset < 3 ? offset : 4 - offset % 2);
 }
 
 void write_table(RangeWriter& writer, const RecordTable& table);

@@ -60,16 +60,19 @@ struct GapCode {
   bool is_inverted = false;
 };
 
-// `members` is a subset of `set`. It is inline so that its caller's instruction set applies.
+// `members` is a subset of `set`, and `slots` lists it. This is inline so that the instruction set
+// of its caller applies.
 [[gnu::always_inline]] inline void write_subset(RangeWriter& writer, SubsetModel& model,
-                                                ConstMaskSpan set, const std::uint64_t* members) {
+                                                ConstMaskSpan set, const std::uint64_t* members,
+                                                std::span<const std::uint16_t> slots) {
   constexpr std::size_t kExplicitCodeBits = 14;
+  std::array<std::uint16_t, kMaxBlockCount> block_ranks;
   std::size_t set_size = 0;
-  std::size_t member_count = 0;
   for (std::size_t block = 0; block < set.size(); ++block) {
+    block_ranks[block] = static_cast<std::uint16_t>(set_size);
     set_size += static_cast<std::size_t>(std::popcount(set[block]));
-    member_count += static_cast<std::size_t>(std::popcount(members[block]));
   }
+  const std::size_t member_count = slots.size();
   if (set_size == 0) {
     return;
   }
@@ -86,25 +89,31 @@ struct GapCode {
   }
   model.record_sample(density);
   // Returns the rest of `gap`, which is below the longest.
-  const auto split_gap = [&](std::size_t gap) {
+  const auto split_gap = [&](std::size_t gap) __attribute__((always_inline)) {
     for (; gap >= code.get_max_gap(); gap -= code.get_max_gap()) {
       writer.write_units(0, code.count_tail_units(code.get_max_gap()), code.get_unit_bits());
     }
     return gap;
   };
-  std::size_t remaining_count = code.is_inverted ? set_size - member_count : member_count;
   std::size_t next_rank = 0;
-  for (std::size_t block = 0, block_rank = 0; remaining_count != 0; ++block) {
-    std::uint64_t listed = code.is_inverted ? set[block] ^ members[block] : members[block];
-    for (; listed != 0; listed &= listed - 1, --remaining_count) {
-      const std::size_t rank =
-          block_rank + static_cast<std::size_t>(std::popcount(set[block] & ~listed & (listed - 1)));
-      const std::size_t gap = split_gap(rank - next_rank);
-      writer.write_units(code.count_tail_units(gap + 1), code.count_gap_units(gap),
-                         code.get_unit_bits());
-      next_rank = rank + 1;
+  const auto write_slot = [&](std::size_t slot) __attribute__((always_inline)) {
+    const std::size_t rank =
+        block_ranks[slot / 64] +
+        static_cast<std::size_t>(std::popcount(set[slot / 64] & make_low_mask(slot % 64)));
+    const std::size_t gap = split_gap(rank - next_rank);
+    writer.write_units(code.count_tail_units(gap + 1), code.count_gap_units(gap),
+                       code.get_unit_bits());
+    next_rank = rank + 1;
+  };
+  if (!code.is_inverted) {
+    for (const std::size_t slot : slots) {
+      write_slot(slot);
     }
-    block_rank += static_cast<std::size_t>(std::popcount(set[block]));
+  }
+  for (std::size_t block = 0; code.is_inverted && block < set.size(); ++block) {
+    for (std::uint64_t bits = set[block] ^ members[block]; bits != 0; bits &= bits - 1) {
+      write_slot(block * 64 + static_cast<std::size_t>(std::countr_zero(bits)));
+    }
   }
   writer.write_units(0, code.count_tail_units(split_gap(set_size - next_rank)),
                      code.get_unit_bits());
