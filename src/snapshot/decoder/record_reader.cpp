@@ -82,7 +82,8 @@ void RecordReader::read_values(const TypePlan& type, RecordClass record_class,
       tables_[locate_table(type, record_class, static_cast<Word>(*row.get_ages()))];
   IntervalReader intervals(reader_);
   double bit_count = usage_ != nullptr ? intervals.count_bits() : 0;
-  for (std::size_t index = 0; index < format.values.size(); ++index) {
+  for (std::size_t position = 0; position < format.values.size(); ++position) {
+    const std::size_t index = format.get_coded_value(position);
     const ValueModel& model = get_model(table, index);
     std::int32_t feature = 0;
     std::int32_t regressor = 0;
@@ -116,10 +117,11 @@ void RecordReader::apply_update(const TypePlan& type, RecordClass record_class, 
   *row.get_ages() = static_cast<std::int32_t>(age);
   for (std::size_t index = 0; index < format.column_count; ++index) {
     *row.get_predictions(index) = words[format.values[index].column->first_word];
-    if (previous != nullptr) {
-      *row.get_predictions(format.column_count + index) =
-          format.values[index].has_role(ColumnRole::kPosition) ? 0 : previous[index];
-    }
+  }
+  *row.get_predictions(format.column_count) = 0;
+  for (std::size_t index = 0; previous != nullptr && index < format.values.size(); ++index) {
+    *row.get_predictions(format.values.size() + index) =
+        format.values[index].has_history() ? previous[index] : 0;
   }
   read_values(type, record_class, format);
   for (std::size_t index = 0; index < format.column_count; ++index) {

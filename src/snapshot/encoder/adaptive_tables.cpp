@@ -3,14 +3,15 @@
 namespace tickwire {
 namespace {
 
-// These two bound the time that fitting adds to a tick.
+// These bound the time that fitting adds to a tick.
 constexpr int kMaxRoughFitsPerTick = 4;
-constexpr std::int64_t kFittedRowsPerTick = 384;
+constexpr std::int64_t kMinFittedRowsPerTick = 192;
+constexpr std::int64_t kEncodedRowsPerFittedRow = 16;
 // A sample spans several ticks, because the records of one are correlated.
 constexpr std::size_t kMaxRowsPerBatch = 48;
 constexpr std::size_t kMaxSampleWordCount = 16 * kMaxSampleRowCount;
 constexpr std::uint32_t kMinTargetRowCount = 32;
-constexpr std::uint32_t kSampleGrowthFactor = 4;
+constexpr std::uint32_t kSampleGrowthFactor = 5;
 constexpr std::uint32_t kMinPauseTicks = 512;
 constexpr std::uint32_t kMaxPauseTicks = 4096;
 // Every client must be sent a new table, so it has to save this share.
@@ -43,7 +44,8 @@ void AdaptiveTables::start_tick(Tick tick) {
     return;
   }
   rough_fit_budget_ = kMaxRoughFitsPerTick;
-  row_budget_ = std::min(row_budget_, std::int64_t{0}) + kFittedRowsPerTick;
+  row_budget_ = std::min(row_budget_, std::int64_t{0}) + kMinFittedRowsPerTick +
+                std::exchange(encoded_row_count_, 0) / kEncodedRowsPerFittedRow;
   while (row_budget_ > 0 && !queue_.empty()) {
     fit_next_value();
   }
@@ -52,6 +54,8 @@ void AdaptiveTables::start_tick(Tick tick) {
 const RecordTable& AdaptiveTables::prepare_table(std::size_t index, const RecordRows& rows,
                                                  const std::uint16_t* slots) {
   Entry& entry = entries_[index];
+  encoded_row_count_ += static_cast<std::int64_t>(rows.row_count);
+  entry.waiting_row_count += entry.is_queued ? rows.row_count : 0;
   if (entry.is_queued || get_format(index).values.empty() || *tick_ < entry.sampling_tick) {
     return entry.table;
   }
@@ -70,11 +74,8 @@ const RecordTable& AdaptiveTables::prepare_table(std::size_t index, const Record
   if (!entry.table.empty() &&
       entry.row_count >= std::min(entry.target_row_count, get_max_row_count(format))) {
     entry.is_queued = true;
-    // Small samples come first, because their tables are the worst.
-    const auto position = std::upper_bound(
-        queue_.begin() + (draft_.empty() ? 0 : 1), queue_.end(), entry.row_count,
-        [&](std::uint32_t count, std::size_t other) { return count < entries_[other].row_count; });
-    queue_.insert(position, static_cast<std::uint16_t>(index));
+    entry.waiting_row_count = 0;
+    queue_.push_back(static_cast<std::uint16_t>(index));
   }
   return entry.table;
 }
@@ -129,6 +130,13 @@ RecordSample AdaptiveTables::load_sample(std::size_t index) const {
 }
 
 void AdaptiveTables::fit_next_value() {
+  if (draft_.empty()) {
+    // A table is urgent if it is much used, and if a small sample has made it.
+    std::iter_swap(queue_.begin(), std::ranges::max_element(queue_, {}, [&](std::size_t index) {
+                     return entries_[index].waiting_row_count * kMaxSampleRowCount /
+                            entries_[index].row_count;
+                   }));
+  }
   const std::size_t index = queue_.front();
   const Entry& entry = entries_[index];
   const RecordSample sample = load_sample(index);

@@ -34,6 +34,7 @@ class AdaptiveTables {
     std::uint32_t pause_ticks = 0;
     std::uint32_t row_count = 0;
     std::uint32_t target_row_count = 0;
+    std::size_t waiting_row_count = 0;  // Encoded since it was queued.
     bool is_queued = false;
     std::vector<std::int32_t> sample;  // By row: the arrays of RecordRows, and then the slot.
   };
@@ -51,11 +52,12 @@ class AdaptiveTables {
   std::vector<Entry> entries_;
   std::vector<std::uint16_t> versions_;
   std::optional<Tick> tick_;
-  int rough_fit_budget_ = 0;          // In this tick.
-  std::int64_t row_budget_ = 0;       // For the values of queued tables.
-  std::vector<std::uint16_t> queue_;  // The tables whose samples are complete.
-  RecordTable draft_;                 // The values of the first of those that have been fitted.
-  double old_bit_count_ = 0;          // Of those values.
+  int rough_fit_budget_ = 0;            // In this tick.
+  std::int64_t encoded_row_count_ = 0;  // In this tick.
+  std::int64_t row_budget_ = 0;         // For the values of queued tables.
+  std::vector<std::uint16_t> queue_;    // The tables whose samples are complete.
+  RecordTable draft_;                   // The values of the first of those that have been fitted.
+  double old_bit_count_ = 0;            // Of those values.
   double new_bit_count_ = 0;
 };
 

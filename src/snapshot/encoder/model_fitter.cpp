@@ -277,7 +277,7 @@ struct Partition {
 
 struct Candidates {
   std::array<ModelInput, 3> regressors;
-  std::array<ModelInput, 4> features;
+  std::array<ModelInput, 5> features;
 };
 
 Candidates list_candidates(const RecordFormat& format, std::size_t value_index) {
@@ -285,24 +285,36 @@ Candidates list_candidates(const RecordFormat& format, std::size_t value_index) 
   const ValueFormat& value = format.values[value_index];
   const auto self = static_cast<std::uint8_t>(value_index);
   const auto previous = static_cast<std::uint8_t>(value_index - 1);
+  const ModelInput step_count{format.has_step_count ? kResidual : kNone,
+                              static_cast<std::uint8_t>(format.column_count)};
   if (format.source_count > format.values.size() && !value.has_role(ColumnRole::kPosition)) {
     const auto earlier = static_cast<std::uint8_t>(format.values.size() + value_index);
     return {{{{kPrediction, earlier}, {kPrediction, self}}},
-            {{{kPrediction, earlier}, {kPrediction, self}, {kResidual, previous}, {kSpeed}}}};
+            {{{kPrediction, earlier},
+              {kPrediction, self},
+              {kResidual, previous},
+              {kSpeed},
+              step_count}}};
   }
   if (value.has_role(ColumnRole::kVelocity)) {
     const bool is_second = value_index == 1;
-    return {
-        {{{kPrediction, self}, {kDrift, self}, {is_second ? kComplement : kNone}}},
-        {{{kPrediction, self}, {kSpeed}, {kResidual, previous}, {is_second ? kContent : kNone}}}};
+    return {{{{kPrediction, self}, {kDrift, self}, {is_second ? kComplement : kNone}}},
+            {{{kPrediction, self},
+              {kSpeed},
+              {kResidual, previous},
+              {is_second ? kContent : kNone},
+              step_count}}};
   }
   if (value.has_role(ColumnRole::kPosition)) {
     const std::uint8_t velocity = value.velocity_index;
     return {{{{kTravel, velocity}, {kImpulse, velocity}, {kDrift, velocity}}},
-            {{{kResidual, velocity}, {kPrediction, velocity}, {kResidual, previous}}}};
+            {{{kResidual, velocity}, {kPrediction, velocity}, {kResidual, previous}, step_count}}};
   }
   return {{{{kPrediction, self}, {kResidual, previous}}},
-          {{{kPrediction, self}, {kResidual, previous}, {value_index > 1 ? kResidual : kNone}}}};
+          {{{kPrediction, self},
+            {kResidual, previous},
+            {value_index > 1 ? kResidual : kNone},
+            step_count}}};
 }
 
 // Returns the typical length of the vector of the first two values.

@@ -14,6 +14,10 @@ namespace {
 template <class Value>
 struct alignas(64) RowArray : std::array<Value, kMaxBatchRowCount> {};
 
+HWY_INLINE UnsignedVector get_magnitudes(UnsignedVector values) {
+  return hn::BitCast(UnsignedTag(), hn::Abs(hn::BitCast(IntTag(), values)));
+}
+
 // The last piece of each row is open. The complete ones are in `pieces`.
 class BatchPacker {
  public:
@@ -34,7 +38,7 @@ class BatchPacker {
     compute_symbols();
     append_symbols();
     for (std::size_t row = 0; model.has_raw_sign() && row < rows_.row_count; ++row) {
-      append_units(row, signs_[row], 1, 1);
+      append_units(row, signs_[row] & 1, 1, 1);
     }
   }
 
@@ -51,8 +55,7 @@ class BatchPacker {
     compute_inputs(model.feature, model.radius, format_, value_index, rows_, inputs_.data());
     std::fill_n(inputs_.begin() + row_count, (0 - row_count) % hn::Lanes(tag), 0);
     for (std::size_t row = 0; row < row_count; row += hn::Lanes(tag)) {
-      const auto features =
-          hn::BitCast(tag, hn::Abs(hn::BitCast(IntTag(), load_words(&inputs_[row]))));
+      const auto features = get_magnitudes(load_words(&inputs_[row]));
       UnsignedVector slopes = broadcast(static_cast<Word>(model.leaves[0].slope));
       UnsignedVector biases = broadcast(static_cast<Word>(model.leaves[0].bias));
       UnsignedVector distributions = broadcast(std::bit_cast<Word>(model.leaves[0].distribution));
@@ -70,19 +73,26 @@ class BatchPacker {
     }
   }
 
+  // The vector form of orient_value and of Leaf::predict.
   void compute_errors(std::size_t value_index, const ValueModel& model) {
-    const std::size_t row_count = rows_.row_count;
+    const UnsignedTag tag;
     compute_inputs(model.regressor, model.radius, format_, value_index, rows_, inputs_.data());
-    const std::int32_t* __restrict predictions = rows_.get_predictions(value_index);
-    const std::int32_t* __restrict residuals = rows_.get_residuals(value_index);
-    const Word mask = format_.values[value_index].mask;
+    const std::int32_t* predictions = rows_.get_predictions(value_index);
+    const std::int32_t* residuals = rows_.get_residuals(value_index);
+    const int unused_bits = std::countl_zero(format_.values[value_index].mask);
     const bool has_raw_sign = model.has_raw_sign();
-    for (std::size_t row = 0; row < row_count; ++row) {
-      const OrientedValue value =
-          orient_value(has_raw_sign, inputs_[row], predictions[row], residuals[row]);
-      const Word prediction = Leaf{slopes_[row], biases_[row]}.predict(get_magnitude(inputs_[row]));
-      errors_[row] = extend_sign(value.target - prediction, mask);
-      signs_[row] = value.is_negative ? 1 : 0;
+    for (std::size_t row = 0; row < rows_.row_count; row += hn::Lanes(tag)) {
+      const UnsignedVector regressors = load_words(&inputs_[row]);
+      const UnsignedVector values = load_words(residuals + row) +
+                                    (has_raw_sign ? load_words(predictions + row) : hn::Zero(tag));
+      const UnsignedVector signs =
+          shift_right_signed(has_raw_sign ? values : regressors, broadcast(31));
+      const UnsignedVector products = get_magnitudes(regressors) * load_words(&slopes_[row]) +
+                                      broadcast(1U << kSlopeShift >> 1);
+      const UnsignedVector errors = (values ^ signs) - signs - load_words(&biases_[row]) -
+                                    shift_right_signed(products, broadcast(kSlopeShift));
+      store_words(extend_lane_signs(errors, unused_bits), &errors_[row]);
+      store_words(signs, &signs_[row]);
     }
   }
 
@@ -93,10 +103,9 @@ class BatchPacker {
     const auto* curves = reinterpret_cast<const std::int32_t*>(get_curves().data());
     const UnsignedVector one = broadcast(1);
     const UnsignedVector low_half = broadcast(UINT16_MAX);
-    std::fill_n(errors_.begin() + rows_.row_count, (0 - rows_.row_count) % hn::Lanes(tag), 0);
     for (std::size_t row = 0; row < rows_.row_count; row += hn::Lanes(tag)) {
       const UnsignedVector errors = load_words(&errors_[row]);
-      const UnsignedVector magnitudes = hn::BitCast(tag, hn::Abs(hn::BitCast(int_tag, errors)));
+      const UnsignedVector magnitudes = get_magnitudes(errors);
       // Clearing the bit below each set bit keeps the conversion from rounding up.
       const UnsignedVector halves = hn::ShiftRight<1>(magnitudes) | one;
       const auto floats =
@@ -186,7 +195,7 @@ class BatchPacker {
   RowArray<std::int32_t> biases_;
   RowArray<std::int32_t> distributions_;
   RowArray<std::int32_t> errors_;
-  RowArray<Word> signs_;
+  RowArray<std::int32_t> signs_;
   RowArray<std::int32_t> starts_;
   RowArray<std::int32_t> frequencies_;
   RowArray<std::int32_t> raw_bit_counts_;
@@ -199,7 +208,8 @@ class BatchPacker {
 void pack_batch(const RecordFormat& format, const RecordTable& table, const RecordRows& rows,
                 std::vector<Piece>& pieces) {
   BatchPacker packer(format, rows, pieces);
-  for (std::size_t index = 0; index < format.values.size(); ++index) {
+  for (std::size_t position = 0; position < format.values.size(); ++position) {
+    const std::size_t index = format.get_coded_value(position);
     packer.append_value(index, get_model(table, index));
   }
   packer.finish();

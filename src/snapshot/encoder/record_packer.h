@@ -13,7 +13,7 @@ struct Piece {
 };
 
 // Appends the first piece of each row to `pieces`, in order, and then the others. Requires
-// `rows.row_count <= kMaxBatchRowCount`.
+// `rows.row_count <= kMaxBatchRowCount`, and that the arrays can be read in vectors of 16.
 void pack_records(const RecordFormat& format, const RecordTable& table, const RecordRows& rows,
                   std::vector<Piece>& pieces);
 

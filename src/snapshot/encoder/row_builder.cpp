@@ -58,8 +58,49 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace tickwire {
+namespace {
 
 HWY_EXPORT(load_updates);
+
+// Projects what the velocity changes leave of the position residuals onto the velocity. The count
+// is 0 unless that explains most of them.
+void estimate_step_counts(const RecordFormat& format, const RecordRows& rows) {
+  constexpr float kMaxStepCount = 128;
+  std::array<std::array<float, kMaxBatchRowCount>, 3> sums;
+  auto& [products, speeds, errors] = sums;
+  for (auto& sum : sums) {
+    std::fill_n(sum.begin(), rows.row_count, 0);
+  }
+  for (std::size_t index = 0; index < format.column_count; ++index) {
+    const ValueFormat& value = format.values[index];
+    if (!value.has_role(ColumnRole::kPosition)) {
+      continue;
+    }
+    const auto scale = static_cast<float>(value.column->motion.get_scale());
+    const float change_factor = scale * static_cast<float>(*rows.get_ages() + 1) / 2;
+    const std::int32_t* residuals = rows.get_residuals(index);
+    const std::int32_t* changes = rows.get_residuals(value.velocity_index);
+    const std::int32_t* velocities = rows.get_predictions(value.velocity_index);
+    for (std::size_t row = 0; row < rows.row_count; ++row) {
+      const auto change = static_cast<float>(changes[row]);
+      const float step = scale * (static_cast<float>(velocities[row]) + change);
+      const float error = static_cast<float>(residuals[row]) - change_factor * change;
+      products[row] += error * step;
+      speeds[row] += step * step;
+      errors[row] += error * error;
+    }
+  }
+  std::fill_n(rows.get_predictions(format.column_count), rows.row_count, 0);
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    const float count = products[row] / (speeds[row] + 0.01F);
+    const bool is_useful =
+        count * products[row] > 0.75F * errors[row] && std::abs(count) < kMaxStepCount;
+    rows.get_residuals(format.column_count)[row] =
+        static_cast<std::int32_t>(is_useful ? count + std::copysign(0.5F, count) : 0);
+  }
+}
+
+}  // namespace
 
 RecordRows RowBuilder::start_rows(std::size_t row_count, std::size_t age) {
   const RecordRows rows{words_.data(), kStride, row_count};
@@ -73,21 +114,27 @@ RecordRows RowBuilder::build_updates(const RecordFormat& format, const World& wo
   HWY_DYNAMIC_DISPATCH(load_updates)
   (format, world.get_words().data(), window.get_residuals().data(),
    static_cast<Word>(window.get_age()), slots, rows);
+  if (format.has_step_count) {
+    estimate_step_counts(format, rows);
+  }
   return rows;
 }
 
 void RowBuilder::add_previous_residuals(const RecordFormat& format, const ChangeWindow& previous,
                                         Indices slots) {
   const RecordRows rows{words_.data(), kStride, slots.size()};
-  for (std::size_t index = 0; index < format.column_count; ++index) {
+  for (std::size_t index = 0; index < format.values.size(); ++index) {
+    std::int32_t* const output = rows.get_predictions(format.values.size() + index);
+    if (!format.values[index].has_history()) {
+      std::fill_n(output, slots.size(), 0);
+      continue;
+    }
     const ColumnPlan& column = *format.values[index].column;
     const Word offset = column.motion.is_linear ? 0 : column.motion.acceleration;
-    const Word mask = column.role == ColumnRole::kPosition ? 0 : ~Word{0};
-    std::ranges::transform(
-        slots, rows.get_predictions(format.column_count + index), [&](std::size_t slot) {
-          const auto change = static_cast<Word>(previous.get_residuals()[column.first_word + slot]);
-          return extend_sign((change - offset) & mask, column.value_mask);
-        });
+    std::ranges::transform(slots, output, [&](std::size_t slot) {
+      const auto change = static_cast<Word>(previous.get_residuals()[column.first_word + slot]);
+      return extend_sign(change - offset, column.value_mask);
+    });
   }
 }
 

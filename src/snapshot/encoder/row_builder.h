@@ -28,7 +28,8 @@ class RowBuilder {
 
   RecordRows start_rows(std::size_t row_count, std::size_t age);
 
-  alignas(64) std::array<std::int32_t, RecordRows::count_arrays(kMaxSourceCount) * kStride> words_;
+  alignas(
+      64) std::array<std::int32_t, RecordRows::count_arrays(kMaxSourceCount) * kStride> words_{};
 };
 
 // Overwrites `slots` with the objects of `type` that have existed since the window's baseline, and

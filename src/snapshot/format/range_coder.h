@@ -62,10 +62,10 @@ class RangeWriter {
 
   void write_bits(std::uint32_t value, unsigned bit_count) { write_units(value, 1, bit_count); }
 
-  // `probability` is that of true.
+  // `probability` is that of true. False comes first, so a few false flags alone take no byte.
   void write_flag(bool value, std::uint32_t probability) {
-    write_units(value ? 0 : probability, value ? probability : make_probability(1) - probability,
-                kProbabilityBits);
+    const std::uint32_t false_units = make_probability(1) - probability;
+    write_units(false_units & (0U - value), value ? probability : false_units, kProbabilityBits);
   }
 
   void write_flag(bool value, FlagModel& model) {
@@ -149,9 +149,9 @@ class RangeReader {
   }
 
   bool read_flag(std::uint32_t probability) {
-    const bool value = code_ < (range_ >> kProbabilityBits) * probability;
-    skip_units(value ? 0 : probability, value ? probability : make_probability(1) - probability,
-               kProbabilityBits);
+    const std::uint32_t false_units = make_probability(1) - probability;
+    const bool value = code_ >= (range_ >> kProbabilityBits) * false_units;
+    skip_units(false_units & (0U - value), value ? probability : false_units, kProbabilityBits);
     return value;
   }
 

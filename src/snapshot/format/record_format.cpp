@@ -29,7 +29,9 @@ RecordFormat::RecordFormat(const TypePlan& type, RecordClass record_class, Colum
     values.push_back(value);
   }
   column_count = values.size();
-  values.resize(column_count + (record_class == RecordClass::kSpawn ? 1 : 0));
+  has_step_count = !is_addition && record_class != RecordClass::kDirect && type.owner_column &&
+                   velocity_count != 0;
+  values.resize(column_count + (has_step_count || record_class == RecordClass::kSpawn ? 1 : 0));
   source_count = values.size() * (record_class == RecordClass::kFollowUp ? 2 : 1);
 }
 

@@ -6,7 +6,9 @@
 //              anchor, whose index is one more value
 //
 // An update has either the chained or the direct columns of its type. A follow-up is a chained
-// update over one tick, of an object that also had one in the tick before.
+// update over one tick, of an object that also had one in the tick before. The chained updates of
+// an owned object that moves have a step count too: the ticks of movement that it has gained or
+// lost, as an avatar does whose inputs are late.
 #pragma once
 
 #include <algorithm>
@@ -16,7 +18,7 @@
 namespace tickwire {
 
 inline constexpr std::size_t kMaxValueCount = kMaxColumnsPerType + 1;
-inline constexpr std::size_t kMaxSourceCount = 2 * kMaxColumnsPerType;
+inline constexpr std::size_t kMaxSourceCount = 2 * kMaxValueCount;
 inline constexpr Word kAnchorMask = 0xffff;
 
 // Bit N stands for the column `TypePlan::public_columns[N]`.
@@ -32,10 +34,14 @@ inline bool contains_column(ColumnSet columns, const ColumnPlan& column) {
 enum class RecordClass : std::uint8_t { kAbsolute, kSpawn, kFollowUp, kChained, kDirect };
 
 struct ValueFormat {
-  const ColumnPlan* column = nullptr;  // Null for the anchor.
+  const ColumnPlan* column = nullptr;  // Null for the anchor and the step count.
   Word mask = kAnchorMask;
   std::uint8_t velocity_index = 0;  // For a position: the value of its velocity, which is earlier.
 
+  // True if a follow-up has its previous residual as a source, and not 0.
+  [[nodiscard]] bool has_history() const {
+    return column != nullptr && column->role != ColumnRole::kPosition;
+  }
   [[nodiscard]] bool has_role(ColumnRole role) const {
     return column != nullptr && column->role == role;
   }
@@ -46,7 +52,21 @@ struct RecordFormat {
   // `direct_columns` has all spatial columns or none.
   RecordFormat(const TypePlan& type, RecordClass record_class, ColumnSet direct_columns);
 
+  // The step count is the last value, but it is coded first.
+  [[nodiscard]] std::size_t get_coded_value(std::size_t position) const {
+    if (!has_step_count) {
+      return position;
+    }
+    return position == 0 ? column_count : position - 1;
+  }
+  [[nodiscard]] bool is_coded_before(std::size_t value, std::size_t other) const {
+    return has_step_count
+               ? value < values.size() && (value + 1) % values.size() < (other + 1) % values.size()
+               : value < other;
+  }
+
   std::vector<ValueFormat> values;  // Velocities come first.
+  bool has_step_count = false;
   bool is_addition = false;
   std::size_t column_count = 0;
   // The values, and for a follow-up as many more, whose predictions are the previous residuals.

@@ -119,7 +119,7 @@ bool is_input_available(ModelInput input, const RecordFormat& format, std::size_
     case InputKind::kResidual:
     case InputKind::kContent:
     case InputKind::kComplement:
-      return input.source < value_index;
+      return format.is_coded_before(input.source, value_index);
     case InputKind::kTravel:
       return is_own_velocity;
     case InputKind::kImpulse:

@@ -40,8 +40,8 @@ enum class InputKind : std::uint8_t {
   // The magnitude that completes the source's content to a vector of ValueModel::radius. As a
   // regressor it predicts the magnitude of the value's content, whose sign is then a raw bit.
   kComplement,
-  // For a position, with its velocity as the source: the effect of an even acceleration, and that
-  // of one impulse at the time that the first position implies.
+  // For a position, with its velocity as the source: the effect of an even acceleration and of the
+  // step count, and that of one impulse at the time that the first position implies.
   kTravel,
   kImpulse,
 };
@@ -139,8 +139,13 @@ inline OrientedValue orient_value(bool has_raw_sign, std::int32_t regressor,
       const Motion& motion = format.values[value_index].column->motion;
       const std::int64_t multiplier = motion.multiplier;
       const unsigned shift = motion.shift;
+      const Word step_factor = format.has_step_count ? 2 : 0;
+      const auto* steps = reinterpret_cast<const Word*>(
+          rows.get_residuals(format.has_step_count ? format.column_count : input.source));
       return fill_output([=](std::size_t row) {
-        const auto sum = static_cast<std::int32_t>(residuals[row] * (ages[row] + 1));
+        const auto sum = static_cast<std::int32_t>(residuals[row] * (ages[row] + 1) +
+                                                   step_factor * steps[row] *
+                                                       (predictions[row] + residuals[row]));
         return (sum * multiplier + (std::int64_t{1} << shift)) >> (shift + 1);
       });
     }
