@@ -199,7 +199,7 @@ TEST(SnapshotPacingTest, CapNeverTakesTheRateBelowTwenty) {
 }
 
 TEST(SnapshotPacingTest, ChainedSnapshotThatArrivesBeforeItsBaselineIsNotLost) {
-  MatchSpec spec = make_spec(kBallCount / 4);
+  MatchSpec spec = make_spec(kBallCount / 2);
   spec.max_downlink_kbit_s = 160;
   SessionCluster cluster(spec, 1);
   SessionClient& client = cluster.join_client("alice", make_clean_link(200));

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "node/sessions/event_sender.h"
+#include "snapshot/encoder/encoder.h"
 
 namespace tickwire {
 
@@ -19,8 +20,12 @@ struct SnapshotPlan {
   bool is_paced = true;      // Shards that exceed the budget wait for later ticks.
   std::optional<Tick> baseline;
   std::optional<Tick> acknowledged;  // Older than `baseline` if that is a snapshot in flight.
-  std::uint8_t depth = 0;            // See SnapshotRequest.
-  double parity_loss_rate = 0;       // The shard loss that parity is chosen for.
+  Tick interval = 1;                 // Since the previous snapshot.
+  // SnapshotRequest describes these three.
+  std::uint8_t depth = 0;
+  std::size_t max_size = SIZE_MAX;
+  WindowSizes window;           // Set once the snapshot is encoded.
+  double parity_loss_rate = 0;  // The shard loss that parity is chosen for.
 };
 
 struct SentSnapshot {

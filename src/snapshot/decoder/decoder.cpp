@@ -13,6 +13,8 @@
 namespace tickwire {
 namespace {
 
+constexpr std::size_t kMaxLogCount = 16;
+
 void clear_view(World& view) {
   std::ranges::fill(WorldAccess::get_alive_mask(view).get_words(), 0);
   std::ranges::fill(WorldAccess::get_generations(view), 0);
@@ -74,17 +76,36 @@ struct SnapshotDecoder::State {
     view.set_viewer(viewer, stored.viewer);
   }
 
-  // Appends the bytes of the chunks that the log lacks.
+  // Makes a log that has `baseline` the last one. Returns false if there is none.
+  bool select_log(Tick baseline) {
+    const auto found = std::find_if(logs.rbegin(), logs.rend(), [&](const ChunkLog& log) {
+      return !log.find_boundaries(baseline).empty() &&
+             views.find_view(log.boundaries.back().tick) != nullptr;
+    });
+    if (found == logs.rend()) {
+      return false;
+    }
+    if (found != logs.rbegin()) {
+      std::iter_swap(found, logs.rbegin());
+      window.discard_blocks();
+    }
+    return true;
+  }
+
+  // Appends the bytes of the chunks that the last log lacks.
   Status receive_chunks(Tick tick, Tick baseline, const PayloadParts& parts) {
-    if (log.find_boundaries(baseline).empty() ||
-        views.find_view(log.boundaries.back().tick) == nullptr) {
+    if (!select_log(baseline)) {
       if (parts.older_size != 0) {
         return make_error(StatusCode::kNotFound, "the chunks since baseline {} are not retained",
                           baseline);
       }
-      log.restart_at(baseline);
+      if (logs.size() < kMaxLogCount) {
+        logs.emplace_back(workspace->plan);
+      }
+      logs.back().restart_at(baseline);
       window.discard_blocks();
     }
+    ChunkLog& log = logs.back();
     if (!window.decode_block(parts.block, tick, log.find_boundaries(baseline).front().byte_end,
                              parts.older_size, log.bytes)) {
       return parts.older_size == 0
@@ -97,7 +118,8 @@ struct SnapshotDecoder::State {
     return {};
   }
 
-  bool apply_chunks(const PayloadParts& parts, const PayloadTarget& target) const {
+  static bool apply_chunks(const PayloadParts& parts, const PayloadTarget& target) {
+    const ChunkLog& log = target.log;
     if (parts.is_standalone) {
       return apply_chunk(parts.block, 0, target, 1);
     }
@@ -115,24 +137,25 @@ struct SnapshotDecoder::State {
   }
 
   // Overwrites a world of the cache with the view of `tick`.
-  Result<World*> apply_payload(Tick tick, std::optional<Tick> baseline, ByteSpan payload) {
+  Result<World*> apply_payload(Tick tick, std::optional<Tick> baseline, ByteSpan payload,
+                               bool is_chained) {
     const std::optional<PayloadParts> parts = split_payload(payload);
     if (!parts || (!baseline && !parts->is_standalone)) {
       return make_malformed_error(tick);
     }
-    ChunkLog& chunks = parts->is_standalone ? workspace->standalone_log : log;
     if (parts->is_standalone) {
-      chunks.restart_at(baseline.value_or(tick));
+      workspace->standalone_log.restart_at(baseline.value_or(tick));
     } else {
       TICKWIRE_RETURN_IF_ERROR(receive_chunks(tick, *baseline, *parts));
     }
+    ChunkLog& log = parts->is_standalone ? workspace->standalone_log : logs.back();
     ViewCache& cache = select_cache();
     cache.start_snapshot();
     World& view = cache.acquire_world(tick);
     if (baseline) {
       const StoredView& stored = *views.find_view(*baseline);
       prefetch_elements(stored.packed);
-      workspace->packer.unpack_view(views.find_view(chunks.boundaries.back().tick)->packed, view);
+      workspace->packer.unpack_view(views.find_view(log.boundaries.back().tick)->packed, view);
       workspace->packer.unpack_view(stored.packed, workspace->baseline);
       WorldAccess::set_tick(workspace->baseline, *baseline);
       view.set_viewer(viewer, stored.viewer);
@@ -146,9 +169,9 @@ struct SnapshotDecoder::State {
       usage->total_bits += 8 * static_cast<double>(payload.size());
     }
     const PayloadTarget target{
-        workspace->plan,      view, chunks, workspace->notes, workspace->scratch,
+        workspace->plan,      view, log, workspace->notes, workspace->scratch,
         parts->is_standalone, usage};
-    if (!apply_chunks(*parts, target) || chunks.boundaries.back().tick != tick ||
+    if (!apply_chunks(*parts, target) || log.boundaries.back().tick != tick ||
         !apply_delta_sections(parts->delta_sections, viewer,
                               baseline ? &workspace->baseline : nullptr, target)) {
       return make_malformed_error(tick);
@@ -162,6 +185,7 @@ struct SnapshotDecoder::State {
       depth_estimator.record_snapshot(std::max<std::size_t>(boundary_count, 2) - 2);
       log.discard_before(
           std::max(views.get_ticks().front(), tick - std::min(tick, kMaxBaselineAge)));
+      logs.erase(logs.begin(), is_chained ? logs.begin() : logs.end() - 1);
     }
     return &view;
   }
@@ -169,7 +193,9 @@ struct SnapshotDecoder::State {
   std::shared_ptr<DecoderWorkspace> workspace;
   PlayerIndex viewer;
   ViewStore views;
-  ChunkLog log{workspace->plan};
+  // A chained snapshot can start a log at a standalone one while the server may still return to an
+  // older baseline, so there can be several until a snapshot that is not chained arrives.
+  std::vector<ChunkLog> logs;
   WindowDecoder window;
   DepthEstimator depth_estimator;
   std::vector<ViewChange> changes;
@@ -204,10 +230,10 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
                       tick);
   }
   prefetch_elements(state_->views.get_draft());
-  const Result<World*> result = state_->apply_payload(tick, baseline, payload);
+  const Result<World*> result = state_->apply_payload(tick, baseline, payload, is_chained);
   if (!result.is_ok()) {
     if (result.get_status().get_code() == StatusCode::kDataLoss) {
-      state_->log.boundaries.clear();
+      state_->logs.clear();
       state_->views.withdraw_acknowledgement();
     }
     return result.get_status();

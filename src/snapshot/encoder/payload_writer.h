@@ -22,10 +22,10 @@ struct PayloadRequest {
   const SharedRecords& records;
   const ViewLists& lists;
   const ClientView& view;
-  std::size_t depth;  // See SnapshotRequest.
+  const SnapshotRequest& options;
 };
 
 // Appends the tick to the view's stream, and the payload to `output`.
-void write_payload(const PayloadRequest& request, WriterScratch& scratch, Bytes& output);
+WindowSizes write_payload(const PayloadRequest& request, WriterScratch& scratch, Bytes& output);
 
 }  // namespace tickwire

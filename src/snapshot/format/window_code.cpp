@@ -8,9 +8,10 @@ namespace tickwire {
 namespace {
 
 // These bound the receiver's memory and time. The sender soon stops folding in any case.
-constexpr std::size_t kMaxPendingCount = 8;
+constexpr std::size_t kMaxPendingCount = 32;
 constexpr std::size_t kMaxSegmentCount = 4096;
-constexpr std::size_t kMaxEliminationSteps = 1 << 20;
+constexpr std::size_t kMaxUnknownCount = 1 << 16;
+constexpr std::size_t kMaxEliminationSteps = 1 << 21;
 
 // Calls `visit(older_offset, block_offset, size)` for each run of older bytes. Requires a block.
 template <class Visitor>
@@ -118,8 +119,7 @@ bool WindowDecoder::solve_blocks(std::size_t end, Bytes& stream) const {
   for (const Block& block : blocks_) {
     equation_count += block.get_end() <= end ? block.bytes.size() : 0;
   }
-  if (equation_count < end - known_size ||
-      end - known_size > kMaxEliminationSteps / kMaxPendingCount) {
+  if (equation_count < end - known_size || end - known_size > kMaxUnknownCount) {
     return false;
   }
   EquationSystem system(end - known_size);
