@@ -10,6 +10,8 @@ constexpr float kDecayFactor = 1 - kUpdateInterval / 2048.0F;
 // The accepted rate of longer runs, per snapshot. It is scaled by the share of runs that end at
 // each step, because a delay moves a percentile further if the tail of the lag is flat.
 constexpr float kMaxOverrunRate = 0.0004F;
+// A longer run is a blackout, after which the server repeats everything in any case.
+constexpr std::size_t kMaxRunLength = 16;
 // With less, the first burst on a clean link would take long to repair.
 constexpr std::uint8_t kMinDepth = 3;
 constexpr std::uint8_t kMaxDepth = 32;
@@ -18,7 +20,8 @@ constexpr std::uint8_t kMaxDepth = 32;
 
 void DepthEstimator::record_snapshot(std::size_t missed_count) {
   const std::size_t tail_index = run_counts_.size() - 1;
-  for (std::size_t length = 0; length <= std::min<std::size_t>(missed_count, kMaxDepth); ++length) {
+  for (std::size_t length = 0; length <= std::min<std::size_t>(missed_count, kMaxRunLength);
+       ++length) {
     ++run_counts_[std::min(length, tail_index)];
   }
   if (++snapshot_count_ % kUpdateInterval == 0) {

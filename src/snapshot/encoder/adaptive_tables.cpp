@@ -4,14 +4,15 @@ namespace tickwire {
 namespace {
 
 // These bound the time that fitting adds to a tick.
-constexpr int kMaxRoughFitsPerTick = 4;
+constexpr std::int64_t kRoughFitRowsPerTick = 256;
 constexpr std::int64_t kMinFittedRowsPerTick = 192;
 constexpr std::int64_t kEncodedRowsPerFittedRow = 16;
 // A sample spans several ticks, because the records of one are correlated.
 constexpr std::size_t kMaxRowsPerBatch = 48;
+constexpr std::size_t kMaxEarlyRowsPerBatch = 160;  // Until the first sample of full size.
 constexpr std::size_t kMaxSampleWordCount = 16 * kMaxSampleRowCount;
 constexpr std::uint32_t kMinTargetRowCount = 32;
-constexpr std::uint32_t kSampleGrowthFactor = 5;
+constexpr std::uint32_t kSampleGrowthFactor = 7;
 constexpr std::uint32_t kMinPauseTicks = 512;
 constexpr std::uint32_t kMaxPauseTicks = 4096;
 // Every client must be sent a new table, so it has to save this share.
@@ -43,7 +44,7 @@ void AdaptiveTables::start_tick(Tick tick) {
   if (std::exchange(tick_, tick) == tick) {
     return;
   }
-  rough_fit_budget_ = kMaxRoughFitsPerTick;
+  rough_fit_budget_ = kRoughFitRowsPerTick;
   row_budget_ = std::min(row_budget_, std::int64_t{0}) + kMinFittedRowsPerTick +
                 std::exchange(encoded_row_count_, 0) / kEncodedRowsPerFittedRow;
   while (row_budget_ > 0 && !queue_.empty()) {
@@ -63,7 +64,7 @@ const RecordTable& AdaptiveTables::prepare_table(std::size_t index, const Record
   add_rows(index, rows, slots);
   // The budget only falls within a tick, so no earlier batch of this tick has used the defaults.
   if (entry.table.empty() && rough_fit_budget_ > 0) {
-    --rough_fit_budget_;
+    rough_fit_budget_ -= std::max(entry.row_count, kMinTargetRowCount);
     const RecordSample sample = load_sample(index);
     for (std::size_t value = 0; value < format.values.size(); ++value) {
       entry.table.push_back(fit_value(sample, value).model);
@@ -104,7 +105,8 @@ void AdaptiveTables::add_rows(std::size_t index, const RecordRows& rows,
   const std::size_t max_count = get_max_row_count(format);
   entry.sample.reserve(max_count * word_count);
   const std::size_t count =
-      std::min({rows.row_count, kMaxRowsPerBatch, max_count - entry.row_count});
+      std::min({rows.row_count, entry.pause_ticks == 0 ? kMaxEarlyRowsPerBatch : kMaxRowsPerBatch,
+                max_count - entry.row_count});
   for (std::size_t step = 0; step < count; ++step, ++entry.row_count) {
     const std::size_t row = (step * rows.row_count / count + *tick_) % rows.row_count;
     for (std::size_t array = 0; array + 1 < word_count; ++array) {

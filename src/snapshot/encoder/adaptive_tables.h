@@ -52,7 +52,7 @@ class AdaptiveTables {
   std::vector<Entry> entries_;
   std::vector<std::uint16_t> versions_;
   std::optional<Tick> tick_;
-  int rough_fit_budget_ = 0;            // In this tick.
+  std::int64_t rough_fit_budget_ = 0;   // In this tick.
   std::int64_t encoded_row_count_ = 0;  // In this tick.
   std::int64_t row_budget_ = 0;         // For the values of queued tables.
   std::vector<std::uint16_t> queue_;    // The tables whose samples are complete.

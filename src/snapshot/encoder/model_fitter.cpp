@@ -307,7 +307,7 @@ Candidates list_candidates(const RecordFormat& format, std::size_t value_index) 
   }
   if (value.has_role(ColumnRole::kPosition)) {
     const std::uint8_t velocity = value.velocity_index;
-    return {{{{kTravel, velocity}, {kImpulse, velocity}, {kDrift, velocity}}},
+    return {{{{kTravel, velocity}, {kDrift, velocity}}},
             {{{kResidual, velocity}, {kPrediction, velocity}, {kResidual, previous}, step_count}}};
   }
   return {{{{kPrediction, self}, {kResidual, previous}}},

@@ -62,10 +62,10 @@ namespace {
 
 HWY_EXPORT(load_updates);
 
-// Projects what the velocity changes leave of the position residuals onto the velocity. The count
-// is 0 unless that explains most of them.
+// Finds the counts by least squares. A count is 0 unless it explains most of the position
+// residuals.
 void estimate_step_counts(const RecordFormat& format, const RecordRows& rows) {
-  constexpr float kMaxStepCount = 128;
+  constexpr float kMaxStepCount = kMaxBaselineAge + 1;
   std::array<std::array<float, kMaxBatchRowCount>, 3> sums;
   auto& [products, speeds, errors] = sums;
   for (auto& sum : sums) {
@@ -77,13 +77,15 @@ void estimate_step_counts(const RecordFormat& format, const RecordRows& rows) {
       continue;
     }
     const auto scale = static_cast<float>(value.column->motion.get_scale());
-    const float change_factor = scale * static_cast<float>(*rows.get_ages() + 1) / 2;
+    const float change_factor =
+        format.is_owned ? scale * static_cast<float>(*rows.get_ages() + 1) / 2 : 0;
+    const float velocity_factor = format.is_owned ? 1 : 0;
     const std::int32_t* residuals = rows.get_residuals(index);
     const std::int32_t* changes = rows.get_residuals(value.velocity_index);
     const std::int32_t* velocities = rows.get_predictions(value.velocity_index);
     for (std::size_t row = 0; row < rows.row_count; ++row) {
       const auto change = static_cast<float>(changes[row]);
-      const float step = scale * (static_cast<float>(velocities[row]) + change);
+      const float step = scale * (velocity_factor * static_cast<float>(velocities[row]) + change);
       const float error = static_cast<float>(residuals[row]) - change_factor * change;
       products[row] += error * step;
       speeds[row] += step * step;

@@ -24,13 +24,12 @@ RecordFormat::RecordFormat(const TypePlan& type, RecordClass record_class, Colum
     velocity_count += column.role == ColumnRole::kVelocity ? 1 : 0;
     if (column.role == ColumnRole::kPosition) {
       value.velocity_index = type.columns[column.motion.velocity_column].record_position;
-      first_position_index = first_position_index != 0 ? first_position_index : values.size();
     }
     values.push_back(value);
   }
   column_count = values.size();
-  has_step_count = !is_addition && record_class != RecordClass::kDirect && type.owner_column &&
-                   velocity_count != 0;
+  has_step_count = !is_addition && record_class != RecordClass::kDirect && velocity_count != 0;
+  is_owned = type.owner_column.has_value();
   values.resize(column_count + (has_step_count || record_class == RecordClass::kSpawn ? 1 : 0));
   source_count = values.size() * (record_class == RecordClass::kFollowUp ? 2 : 1);
 }

@@ -6,9 +6,11 @@
 //              anchor, whose index is one more value
 //
 // An update has either the chained or the direct columns of its type. A follow-up is a chained
-// update over one tick, of an object that also had one in the tick before. The chained updates of
-// an owned object that moves have a step count too: the ticks of movement that it has gained or
-// lost, as an avatar does whose inputs are late.
+// update over one tick, of an object that also had one in the tick before.
+//
+// The chained updates of a type that moves have a step count too. For an owned object it is the
+// number of ticks of movement that it has gained or lost, as an avatar does whose inputs are late.
+// For any other it is the number of ticks for which it has had its new velocity.
 #pragma once
 
 #include <algorithm>
@@ -67,12 +69,12 @@ struct RecordFormat {
 
   std::vector<ValueFormat> values;  // Velocities come first.
   bool has_step_count = false;
+  bool is_owned = false;
   bool is_addition = false;
   std::size_t column_count = 0;
   // The values, and for a follow-up as many more, whose predictions are the previous residuals.
   std::size_t source_count = 0;
   std::size_t velocity_count = 0;
-  std::size_t first_position_index = 0;  // Of the first value with ColumnRole::kPosition.
 };
 
 // The record formats of all types.

@@ -122,8 +122,6 @@ bool is_input_available(ModelInput input, const RecordFormat& format, std::size_
       return format.is_coded_before(input.source, value_index);
     case InputKind::kTravel:
       return is_own_velocity;
-    case InputKind::kImpulse:
-      return is_own_velocity && value_index > format.first_position_index;
   }
   return false;
 }

@@ -40,10 +40,9 @@ enum class InputKind : std::uint8_t {
   // The magnitude that completes the source's content to a vector of ValueModel::radius. As a
   // regressor it predicts the magnitude of the value's content, whose sign is then a raw bit.
   kComplement,
-  // For a position, with its velocity as the source: the effect of an even acceleration and of the
-  // step count, and that of one impulse at the time that the first position implies.
+  // For a position, with its velocity as the source: the effect of that residual and of the step
+  // count. Without a step count, the acceleration is taken to be even.
   kTravel,
-  kImpulse,
 };
 
 struct ModelInput {
@@ -140,22 +139,14 @@ inline OrientedValue orient_value(bool has_raw_sign, std::int32_t regressor,
       const std::int64_t multiplier = motion.multiplier;
       const unsigned shift = motion.shift;
       const Word step_factor = format.has_step_count ? 2 : 0;
+      const Word even_mask = format.has_step_count && !format.is_owned ? 0 : ~Word{0};
       const auto* steps = reinterpret_cast<const Word*>(
           rows.get_residuals(format.has_step_count ? format.column_count : input.source));
       return fill_output([=](std::size_t row) {
-        const auto sum = static_cast<std::int32_t>(residuals[row] * (ages[row] + 1) +
-                                                   step_factor * steps[row] *
-                                                       (predictions[row] + residuals[row]));
+        const auto sum = static_cast<std::int32_t>(
+            (residuals[row] * (ages[row] + 1) & even_mask) +
+            step_factor * steps[row] * ((predictions[row] & even_mask) + residuals[row]));
         return (sum * multiplier + (std::int64_t{1} << shift)) >> (shift + 1);
-      });
-    }
-    case InputKind::kImpulse: {
-      const std::size_t first = format.first_position_index;
-      const std::int32_t* travels = rows.get_residuals(first);
-      const std::int32_t* changes = rows.get_residuals(format.values[first].velocity_index);
-      return fill_output([=](std::size_t row) {
-        const std::int64_t change = static_cast<std::int32_t>(residuals[row]);
-        return changes[row] == 0 ? change : change * travels[row] / changes[row];
       });
     }
   }
