@@ -73,6 +73,7 @@ TEST(PathMtuTest, ShrinkingPathCostsOneRoundTripOfSnapshots) {
     // No datagram of events reveals the losses.
     SessionCluster cluster(make_spec(ball_count, /*event_interval_ticks=*/1000), 1);
     SessionClient& client = cluster.join_client("alice", link);
+    client.requests_depth = false;
     cluster.run_for(2s);
     ASSERT_EQ(get_datagram_size(cluster, client), 1452);
     const std::size_t first_index = client.views.size() - 1;
@@ -87,6 +88,7 @@ TEST(PathMtuTest, ShrinkingPathCostsOneRoundTripOfSnapshots) {
 TEST(PathMtuKnownIssueTest, ViewStaysWithin100MillisecondsWhenThePathShrinks) {
   SessionCluster cluster(make_spec(4600, /*event_interval_ticks=*/1000), 1);
   SessionClient& client = cluster.join_client("alice", make_link(1500, 200));
+  client.requests_depth = false;
   cluster.run_for(2s);
   const std::size_t first_index = client.views.size() - 1;
   limit_downlink(client, 1252);

@@ -87,7 +87,7 @@ struct SessionClient {
       ++undecodable_count;
     }
     connection.acknowledge_baseline(decoder->get_acknowledged_tick(),
-                                    decoder->get_requested_depth());
+                                    requests_depth ? decoder->get_requested_depth() : 0);
   }
 
   void submit_input(const Input& input, TimePoint now) {
@@ -128,6 +128,8 @@ struct SessionClient {
   std::vector<Event> events;
   std::vector<TimePoint> event_times;
   std::map<InputSequence, SubmittedInput> inputs;
+  // If false, snapshots repeat all unacknowledged chunks, so their size is steady.
+  bool requests_depth = true;
   std::size_t undecodable_count = 0;
 };
 

@@ -18,6 +18,7 @@ struct SnapshotPlan {
   SnapshotKind kind = SnapshotKind::kRecovery;
   bool is_required = false;  // The minimum rate needs it, so no earlier snapshot may delay it.
   bool is_paced = true;      // Shards that exceed the budget wait for later ticks.
+  bool is_split = false;     // It has two shards at least, whose spacing shows the link's capacity.
   std::optional<Tick> baseline;
   std::optional<Tick> acknowledged;  // Older than `baseline` if that is a snapshot in flight.
   Tick interval = 1;                 // Since the previous snapshot.

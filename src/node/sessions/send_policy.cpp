@@ -17,6 +17,8 @@ constexpr Duration kMinRateInterval = Duration(1s) / kMinSnapshotRate;
 constexpr Duration kStaleBaselineMargin = 400ms;
 // What jitter and the waits for the next input and tick usually add to the age of a baseline.
 constexpr Duration kAcknowledgementDelay = 50ms;
+// Snapshots that are cut to fit one datagram would never show that the capacity has grown.
+constexpr Duration kCapacityProbeInterval = 100ms;
 // A link on which one recovery snapshot takes longer is reported as too slow.
 constexpr Duration kMaxRecoveryDuration = 250ms;
 // A failed recovery costs far more than a lost delta, and may precede any measurement of loss.
@@ -242,6 +244,8 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   if (snapshot.kind == SnapshotKind::kAcknowledged && link.kind == LinkKind::kSteady) {
     snapshot.depth = choose_depth(link, *snapshot.baseline);
     // Fewer repeats cost less lag than a skipped or a chained snapshot.
+    snapshot.is_split = was_size_limited_ && link.usable_rate < link.rate &&
+                        tick % context_.count_ticks(kCapacityProbeInterval) == 0;
     const int spare_ticks = std::max(context_.tick_rate / context_.snapshot_rate_limit - 1, 0);
     snapshot.max_size = static_cast<std::size_t>(
         std::max(allowance * spare_ticks - deficit_ - overhead_bytes_, 0.0));

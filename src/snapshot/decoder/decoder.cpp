@@ -71,9 +71,22 @@ struct SnapshotDecoder::State {
     }
   }
 
-  void unpack_view(const StoredView& stored, World& view) const {
-    workspace->packer.unpack_view(stored.packed, view);
-    view.set_viewer(viewer, stored.viewer);
+  const World& load_view(Tick tick, bool may_grow) {
+    ViewCache& cache = select_cache();
+    if (const World* const view = cache.find_view(tick)) {
+      return *view;
+    }
+    const StoredView* const stored = views.find_view(tick);
+    check(stored != nullptr, "no view is retained for the tick");
+    World& view = cache.acquire_world(tick, may_grow);
+    PrefetchQueue prefetches;
+    list_unpacking_memory(*stored, view, prefetches);
+    prefetches.issue_all();
+    workspace->packer.unpack_view(stored->packed, view);
+    view.set_viewer(viewer, stored->viewer);
+    WorldAccess::set_tick(view, tick);
+    cache.publish_world();
+    return view;
   }
 
   // Makes a log that has `baseline` the last one. Returns false if there is none.
@@ -151,14 +164,12 @@ struct SnapshotDecoder::State {
     ChunkLog& log = parts->is_standalone ? workspace->standalone_log : logs.back();
     ViewCache& cache = select_cache();
     cache.start_snapshot();
-    World& view = cache.acquire_world(tick);
+    const World* const baseline_view =
+        baseline ? &load_view(*baseline, /*may_grow=*/false) : nullptr;
+    World& view = cache.acquire_world(tick, /*may_grow=*/false);
     if (baseline) {
-      const StoredView& stored = *views.find_view(*baseline);
-      prefetch_elements(stored.packed);
       workspace->packer.unpack_view(views.find_view(log.boundaries.back().tick)->packed, view);
-      workspace->packer.unpack_view(stored.packed, workspace->baseline);
-      WorldAccess::set_tick(workspace->baseline, *baseline);
-      view.set_viewer(viewer, stored.viewer);
+      view.set_viewer(viewer, baseline_view->get_viewer(viewer));
     } else {
       clear_view(view);
     }
@@ -172,8 +183,7 @@ struct SnapshotDecoder::State {
         workspace->plan,      view, log, workspace->notes, workspace->scratch,
         parts->is_standalone, usage};
     if (!apply_chunks(*parts, target) || log.boundaries.back().tick != tick ||
-        !apply_delta_sections(parts->delta_sections, viewer,
-                              baseline ? &workspace->baseline : nullptr, target)) {
+        !apply_delta_sections(parts->delta_sections, viewer, baseline_view, target)) {
       return make_malformed_error(tick);
     }
     if (compute_view_checksum(workspace->plan, view, viewer) != parts->checksum) {
@@ -260,20 +270,7 @@ std::uint8_t SnapshotDecoder::get_requested_depth() const {
 std::span<const Tick> SnapshotDecoder::get_ticks() const { return state_->views.get_ticks(); }
 
 const World& SnapshotDecoder::get_view(Tick tick) const {
-  ViewCache& cache = state_->select_cache();
-  if (const World* const view = cache.find_view(tick)) {
-    return *view;
-  }
-  const StoredView* const stored = state_->views.find_view(tick);
-  check(stored != nullptr, "no view is retained for the tick");
-  World& view = cache.acquire_world(tick);
-  PrefetchQueue prefetches;
-  state_->list_unpacking_memory(*stored, view, prefetches);
-  prefetches.issue_all();
-  state_->unpack_view(*stored, view);
-  WorldAccess::set_tick(view, tick);
-  cache.publish_world();
-  return view;
+  return state_->load_view(tick, /*may_grow=*/true);
 }
 
 const World* SnapshotDecoder::get_newest_view() const {

@@ -21,7 +21,6 @@ struct DecoderWorkspace {
   ViewCache views{plan.layout};
   LifetimeChanges notes{*plan.layout};
   ChunkScratch scratch{*plan.layout};
-  World baseline{plan.layout};
   ChunkLog standalone_log{plan};  // For a chunk that is not part of the stream.
 };
 

@@ -43,15 +43,15 @@ void copy_column(const TypePlan& type, const ColumnPlan& column, const World& so
 }
 
 // Predicts the direct and private columns of all objects from the baseline.
-void predict_from_baseline(const PayloadTarget& target, World& baseline) {
+void predict_from_baseline(const PayloadTarget& target, const World& baseline) {
   const auto age = static_cast<Word>(target.view.get_tick() - baseline.get_tick());
   for (const TypePlan& type : target.plan.types) {
     const RecordFormat& format = target.log.formats.get_format(type, RecordClass::kDirect);
-    if (format.velocity_count != 0) {
-      advance_objects(type, age, baseline);
-    }
     for (const ValueFormat& value : format.values) {
       copy_column(type, *value.column, baseline, target.view);
+    }
+    if (format.velocity_count != 0) {
+      advance_objects(type, age, target.view);
     }
     for (const std::uint8_t column : type.private_columns) {
       copy_column(type, type.columns[column], baseline, target.view);
@@ -148,7 +148,7 @@ void read_direct_section(RangeReader& reader, const PayloadTarget& target, Tick 
 
 }  // namespace
 
-bool apply_delta_sections(ByteSpan input, PlayerIndex viewer, World* baseline,
+bool apply_delta_sections(ByteSpan input, PlayerIndex viewer, const World* baseline,
                           const PayloadTarget& target) {
   std::array<std::uint64_t, kMaxBlockCount> kept;
   if (baseline != nullptr) {

@@ -7,8 +7,8 @@ namespace tickwire {
 
 // Sets the viewer's entry, and the direct and private columns, of a view that the chunks have
 // brought to its tick. `baseline` is null if there is none, and otherwise a view at a boundary of
-// the log, which this overwrites. Returns false for malformed input.
-[[nodiscard]] bool apply_delta_sections(ByteSpan input, PlayerIndex viewer, World* baseline,
+// the log. Returns false for malformed input.
+[[nodiscard]] bool apply_delta_sections(ByteSpan input, PlayerIndex viewer, const World* baseline,
                                         const PayloadTarget& target);
 
 }  // namespace tickwire

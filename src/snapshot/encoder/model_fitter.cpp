@@ -277,7 +277,7 @@ struct Partition {
 
 struct Candidates {
   std::array<ModelInput, 3> regressors;
-  std::array<ModelInput, 5> features;
+  std::array<ModelInput, 6> features;
 };
 
 Candidates list_candidates(const RecordFormat& format, std::size_t value_index) {
@@ -298,11 +298,17 @@ Candidates list_candidates(const RecordFormat& format, std::size_t value_index) 
   }
   if (value.has_role(ColumnRole::kVelocity)) {
     const bool is_second = value_index == 1;
+    const auto position = std::ranges::find_if(format.values, [&](const ValueFormat& other) {
+      return other.has_role(ColumnRole::kPosition) && other.velocity_index == value_index;
+    });
+    const ModelInput predicted_position{
+        kPrediction, static_cast<std::uint8_t>(position - format.values.begin())};
     return {{{{kPrediction, self}, {kDrift, self}, {is_second ? kComplement : kNone}}},
             {{{kPrediction, self},
               {kSpeed},
               {kResidual, previous},
               {is_second ? kContent : kNone},
+              predicted_position,
               step_count}}};
   }
   if (value.has_role(ColumnRole::kPosition)) {

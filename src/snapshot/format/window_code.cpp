@@ -13,15 +13,26 @@ constexpr std::size_t kMaxSegmentCount = 4096;
 constexpr std::size_t kMaxUnknownCount = 1 << 16;
 constexpr std::size_t kMaxEliminationSteps = 1 << 21;
 
-// Calls `visit(older_offset, block_offset, size)` for each run of older bytes. Requires a block.
+// In a block of at least this size, only bytes whose offsets are equal modulo kLaneCount are added.
+// That splits the receiver's equations into independent systems, which are far quicker to solve.
+constexpr std::size_t kMinLanedBlockSize = 64;
+constexpr std::size_t kLaneCount = 8;
+
+// Calls `visit(older_offset, block_offset, size)` for each run of older bytes, the newest segment
+// first. Requires a block.
 template <class Visitor>
 void for_each_run(std::size_t older_size, std::size_t block_size, Tick tick, Visitor visit) {
+  const std::size_t lane_count = block_size >= kMinLanedBlockSize ? kLaneCount : 1;
+  const std::size_t row_count = block_size / lane_count;
+  const std::size_t period = row_count * lane_count;
   for (std::size_t end = older_size; end > 0;) {
-    const std::size_t size = std::min(end, block_size);
-    const std::size_t rotation = Random(tick ^ std::uint64_t{end} << 40).draw_bits() % block_size;
-    const std::size_t first_size = std::min(size, block_size - rotation);
+    const std::size_t size = std::min(end, period);
+    const std::size_t rotation =
+        Random(tick ^ std::uint64_t{end} << 40).draw_bits() % row_count * lane_count;
+    const std::size_t offset = (rotation + period - size) % period;
+    const std::size_t first_size = std::min(size, period - offset);
     end -= size;
-    visit(end, rotation, first_size);
+    visit(end, offset, first_size);
     visit(end + first_size, 0, size - first_size);
   }
 }

@@ -1,8 +1,9 @@
 // A sliding-window erasure code over a byte stream, with XOR as its only operation.
 //
-// A block holds the newest bytes of a window. The older bytes are cut into segments of the block's
-// size, and each is added to the block with a pseudo-random rotation. A receiver that has the older
-// bytes subtracts them. One that lacks some solves the equations of several blocks together.
+// A block holds the newest bytes of a window. The older bytes are cut into segments of about the
+// block's size, and each is added to the block with a pseudo-random rotation. A receiver that has
+// the older bytes subtracts them. One that lacks some solves the equations of several blocks
+// together.
 #pragma once
 
 #include "common/byte_stream.h"
