@@ -111,6 +111,8 @@ struct SnapshotEncoder::State {
         continue;
       }
       division.formats.set_direct_columns(type, selected);
+      std::ranges::fill(get_blocks(MaskSpan(division.direct_objects), type.range),
+                        selected != 0 ? ~std::uint64_t{0} : 0);
       ++division.version;
       tables.discard_update_tables(type);
       if ((current & ~selected) != 0) {

@@ -177,23 +177,26 @@ void ViewPlanner::plan_standalone_chunk(ClientView& view, ChangeWindow& window, 
 }
 
 void ViewPlanner::find_recent_additions(ClientView& view, ViewLists& lists) const {
-  const CodecPlan& plan = history_.get_plan();
   const Tick tick = history_.get_newest_world().get_tick();
   const std::span boundaries = view.stream->find_boundaries(tick - view.age);
   std::ranges::copy(view.stream_chunk.kept, view.kept.begin());
-  view.recent_additions.first = lists.recent_additions.size();
+  std::size_t count = view.recent_additions.first = lists.recent_additions.size();
+  lists.recent_additions.resize(
+      count + view.stream->get_additions(boundaries.front(), boundaries.back()).size());
+  RecentAddition* const output = lists.recent_additions.data();
+  std::uint64_t* const kept = view.kept.data();
+  const std::uint64_t* const direct_objects = division_.direct_objects.data();
   for (std::size_t position = boundaries.size() - 1; position > 0; --position) {
     const auto age = static_cast<std::uint16_t>(tick - boundaries[position].tick);
     for (const std::uint16_t index :
          view.stream->get_additions(boundaries[position - 1], boundaries[position])) {
-      if (division_.formats.get_direct_columns(plan.get_type_at(index)) != 0 &&
-          test_bit(view.kept, index)) {
-        lists.recent_additions.push_back({index, age});
-      }
-      view.kept[index / 64] &= ~(std::uint64_t{1} << (index % 64));
+      const std::uint64_t bit = kept[index / 64] & std::uint64_t{1} << (index % 64);
+      output[count] = {index, age};
+      count += (bit & direct_objects[index / 64]) != 0 ? 1 : 0;
+      kept[index / 64] ^= bit;
     }
   }
-  view.recent_additions.end = lists.recent_additions.size();
+  lists.recent_additions.resize(view.recent_additions.end = count);
 }
 
 }  // namespace tickwire

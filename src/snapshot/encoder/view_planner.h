@@ -12,11 +12,12 @@ namespace tickwire {
 // The division of the columns into chained and direct ones, and when it has changed.
 struct ColumnDivision {
   explicit ColumnDivision(const CodecPlan& plan)
-      : formats(plan), demotion_ticks(plan.types.size()) {}
+      : formats(plan), demotion_ticks(plan.types.size()), direct_objects(plan.block_count) {}
 
   RecordFormats formats;
   std::uint32_t version = 0;
-  std::vector<Tick> demotion_ticks;  // By type: when a direct column last became chained.
+  std::vector<Tick> demotion_ticks;           // By type: when a direct column last became chained.
+  std::vector<std::uint64_t> direct_objects;  // The indices of the types with direct columns.
 };
 
 // The streams of one match.
