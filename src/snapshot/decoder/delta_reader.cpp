@@ -62,7 +62,7 @@ void predict_from_baseline(const PayloadTarget& target, const World& baseline) {
 // The same for one object, from the public `values` that it was added with, `age` ticks ago.
 void predict_from_addition(const PayloadTarget& target, const TypePlan& type, std::size_t slot,
                            Word age, const std::int32_t* values) {
-  std::int32_t* const words = WorldAccess::get_words(target.view).data() + slot;
+  const std::span words = WorldAccess::get_words(target.view);
   for (const ValueFormat& value :
        target.log.formats.get_format(type, RecordClass::kDirect).values) {
     const ColumnPlan& column = *value.column;
@@ -72,10 +72,10 @@ void predict_from_addition(const PayloadTarget& target, const TypePlan& type, st
     } else if (column.role == ColumnRole::kPosition) {
       word += column.motion.compute_travel(static_cast<Word>(values[value.velocity_index]), age);
     }
-    words[column.first_word] = static_cast<std::int32_t>(word & value.mask);
+    words[column.first_word + slot] = static_cast<std::int32_t>(word & value.mask);
   }
   for (const std::uint8_t column : type.private_columns) {
-    words[type.columns[column].first_word] = 0;
+    words[type.columns[column].first_word + slot] = 0;
   }
 }
 

@@ -14,7 +14,8 @@ constexpr float kMaxOverrunRate = 0.00025F;
 constexpr std::size_t kMaxRunLength = 16;
 // With less, the first burst on a clean link would take long to repair.
 constexpr std::uint8_t kMinDepth = 3;
-constexpr std::uint8_t kMaxDepth = 32;
+// A larger depth saves little, and the estimate of so long a tail is poor.
+constexpr std::uint8_t kMaxDepth = 10;
 
 }  // namespace
 
