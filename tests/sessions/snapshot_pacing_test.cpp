@@ -143,9 +143,9 @@ TEST(SnapshotPacingTest, GapBeforeTheRateLimitFallsToTheMinimumIsCompensated) {
   EXPECT_GE(measure_downlink(cluster, client.address, 800ms).snapshot_count, 19);
 }
 
-TEST(SnapshotPacingTest, LowRateLinkGetsSmallerSnapshotsAndNoQueueUntilItsRateRises) {
+TEST(SnapshotPacingTest, LowRateLinkGetsChainedSnapshotsAndNoQueueUntilItsRateRises) {
   LinkOptions link{.rtt_ms = 200, .queue_ms = 1000, .nat = false};
-  link.downlink_kbit_s = measure_demand(link, 10s) * 0.6;
+  link.downlink_kbit_s = measure_demand(link, 10s) * 0.8;
   SessionCluster cluster(make_spec(kBallCount), 1);
   SessionClient& client = cluster.join_client("alice", link);
   cluster.run_for(5s);

@@ -80,9 +80,6 @@ Tick choose_chain_interval(const SnapshotSizes& sizes, const LinkState& link, do
     return min_interval;
   }
   const WireCost cost = compute_wire_cost(sizes.get_acknowledged(), link);
-  if (cost.byte_count <= bytes_per_tick * static_cast<double>(min_interval)) {
-    return min_interval;
-  }
   const double missed_count = count_missed_periods(cost.failure_rate);
   // All three are in ticks. `period` is the distance between acknowledged deltas.
   const auto estimate_lag = [&](double interval, double period) {

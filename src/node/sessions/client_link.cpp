@@ -108,14 +108,10 @@ std::optional<SentSnapshot> ClientLink::send_snapshot(const ServerMessage& messa
   payload.clear();
   write_server_message(message, payload);
   payload.insert(payload.end(), snapshot.begin(), snapshot.end());
-  ShardLayout layout =
+  const ShardLayout layout =
       payload.size() <= get_max_unsplit_size(get_datagram_size())
           ? ShardLayout{payload.size()}
           : ShardLayout::plan(payload.size(), get_max_shard_size(get_datagram_size()));
-  // The message must fit in the first shard.
-  if (plan.is_split && layout.data_count == 1 && 2 * snapshot.size() >= payload.size()) {
-    layout.data_count = 2;
-  }
   if (!layout.is_valid()) {
     return std::nullopt;
   }

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "node/sessions/event_sender.h"
-#include "snapshot/encoder/encoder.h"
 
 namespace tickwire {
 
@@ -18,15 +17,10 @@ struct SnapshotPlan {
   SnapshotKind kind = SnapshotKind::kRecovery;
   bool is_required = false;  // The minimum rate needs it, so no earlier snapshot may delay it.
   bool is_paced = true;      // Shards that exceed the budget wait for later ticks.
-  bool is_split = false;     // It has two shards at least, whose spacing shows the link's capacity.
   std::optional<Tick> baseline;
   std::optional<Tick> acknowledged;  // Older than `baseline` if that is a snapshot in flight.
-  Tick interval = 1;                 // Since the previous snapshot.
-  // SnapshotRequest describes these three.
-  std::uint8_t depth = 0;
-  std::size_t max_size = SIZE_MAX;
-  WindowSizes window;           // Set once the snapshot is encoded.
-  double parity_loss_rate = 0;  // The shard loss that parity is chosen for.
+  std::uint8_t depth = 0;            // See SnapshotRequest.
+  double parity_loss_rate = 0;       // The shard loss that parity is chosen for.
 };
 
 struct SentSnapshot {

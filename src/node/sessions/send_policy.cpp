@@ -17,8 +17,6 @@ constexpr Duration kMinRateInterval = Duration(1s) / kMinSnapshotRate;
 constexpr Duration kStaleBaselineMargin = 400ms;
 // What jitter and the waits for the next input and tick usually add to the age of a baseline.
 constexpr Duration kAcknowledgementDelay = 50ms;
-// Snapshots that are cut to fit one datagram would never show that the capacity has grown.
-constexpr Duration kCapacityProbeInterval = 100ms;
 // A link on which one recovery snapshot takes longer is reported as too slow.
 constexpr Duration kMaxRecoveryDuration = 250ms;
 // A failed recovery costs far more than a lost delta, and may precede any measurement of loss.
@@ -216,10 +214,9 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   // A backlog of events keeps the queue full.
   const bool has_queue = link.has_queue && link.is_budgeted() && !link.has_event_backlog;
   const bool is_early = is_recovery && is_recovery_early(link, snapshot);
-  plan.is_link_limited =
-      is_due && !is_early && !link.has_event_backlog &&
-      (has_queue || ((deficit_ > 0 || was_size_limited_) && link.usable_rate == link.rate &&
-                     link.rate < context_.max_rate));
+  plan.is_link_limited = is_due && !is_early && !link.has_event_backlog &&
+                         (has_queue || (deficit_ > 0 && link.usable_rate == link.rate &&
+                                        link.rate < context_.max_rate));
   if (!is_due || has_queue || deficit_ > 0 || is_early) {
     const bool is_chain_due = is_due && can_chain && chain_interval != 0 &&
                               tick - in_flight.back().tick >= chain_interval && !has_queue &&
@@ -241,17 +238,8 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   // A full snapshot is large enough to overflow a queue that has held every delta.
   snapshot.is_paced = link.is_budgeted() || !snapshot.baseline;
   snapshot.acknowledged = baseline_;
-  if (snapshot.kind == SnapshotKind::kAcknowledged && link.kind == LinkKind::kSteady) {
-    snapshot.depth = choose_depth(link, *snapshot.baseline);
-    // Fewer repeats cost less lag than a skipped or a chained snapshot.
-    snapshot.is_split = was_size_limited_ && link.usable_rate < link.rate &&
-                        tick % context_.count_ticks(kCapacityProbeInterval) == 0;
-    const int spare_ticks = std::max(context_.tick_rate / context_.snapshot_rate_limit - 1, 0);
-    snapshot.max_size = static_cast<std::size_t>(
-        std::max(allowance * spare_ticks - deficit_ - overhead_bytes_, 0.0));
-  }
+  snapshot.depth = choose_depth(link, snapshot);
   window_[0] = true;
-  snapshot.interval = tick - sent_tick_.value_or(tick - 1);
   sent_tick_ = tick;
   if (snapshot.kind == SnapshotKind::kRecovery) {
     recovery_tick_ = tick;
@@ -299,11 +287,16 @@ std::optional<Tick> SendPolicy::choose_variable_link_baseline(const LinkState& l
   return baseline_;
 }
 
-std::uint8_t SendPolicy::choose_depth(const LinkState& link, Tick baseline) const {
-  // An older baseline suggests that the client has lost more snapshots than the depth covers.
+std::uint8_t SendPolicy::choose_depth(const LinkState& link, const SnapshotPlan& plan) const {
+  if (plan.kind != SnapshotKind::kAcknowledged || link.kind != LinkKind::kSteady) {
+    return 0;
+  }
+  // The client may have missed more snapshots than the depth covers if its acknowledgement is
+  // overdue.
   const Tick max_age =
       context_.count_ticks(link.round_trip_time + kAcknowledgementDelay) + requested_depth_;
-  return context_.match.get_tick() - baseline > max_age ? 0 : requested_depth_;
+  const bool is_overdue = context_.match.get_tick() - *plan.baseline > max_age;
+  return is_overdue ? 0 : requested_depth_;
 }
 
 double SendPolicy::get_allowance(const LinkState& link, bool is_recovery) const {
@@ -317,9 +310,7 @@ double SendPolicy::get_allowance(const LinkState& link, bool is_recovery) const 
 }
 
 double SendPolicy::get_max_deficit() const {
-  // It covers a probe of the path.
-  return std::max(2 * std::max(sizes_.get_acknowledged(), is_recovering() ? recovery_bytes_ : 0),
-                  double{kMaxDatagramBytes});
+  return 2 * std::max(sizes_.get_acknowledged(), is_recovering() ? recovery_bytes_ : 0);
 }
 
 bool SendPolicy::is_snapshot_due(const LinkState& link) const {
@@ -378,7 +369,6 @@ bool SendPolicy::can_carry_min_rate(const LinkState& link, bool is_recovery) con
 
 void SendPolicy::record_snapshot(Tick tick, const SnapshotPlan& plan, const SentSnapshot& sent) {
   const auto byte_count = static_cast<double>(sent.byte_count);
-  was_size_limited_ = false;
   // The cap keeps snapshots that kMinSnapshotRate forces from reducing later allowances.
   deficit_ = std::min(deficit_, get_max_deficit()) + byte_count;
   chain_.add_snapshot({tick, plan.baseline.value_or(0), sent.last_packet});
@@ -387,16 +377,9 @@ void SendPolicy::record_snapshot(Tick tick, const SnapshotPlan& plan, const Sent
     recovery_end_ = sent.last_packet;
     return;
   }
-  const double min_byte_count =
-      byte_count - static_cast<double>(plan.window.actual - plan.window.minimum);
-  mean_snapshot_bytes_ +=
-      (min_byte_count - mean_snapshot_bytes_) / (mean_snapshot_bytes_ == 0 ? 1 : 8);
+  mean_snapshot_bytes_ += (byte_count - mean_snapshot_bytes_) / (mean_snapshot_bytes_ == 0 ? 1 : 8);
   if (plan.kind == SnapshotKind::kAcknowledged) {
-    was_size_limited_ = sent.payload_size >= plan.max_size;
-    overhead_bytes_ += (byte_count - static_cast<double>(sent.payload_size) - overhead_bytes_) / 4;
-    // The chunks of skipped ticks are only postponed, so this is the size without skipping.
-    sizes_.record_acknowledged(sent.payload_size - plan.window.actual +
-                               plan.window.minimum / plan.interval);
+    sizes_.record_acknowledged(sent.payload_size);
   } else {
     sizes_.record_chained(sent.payload_size, tick - *plan.baseline);
   }

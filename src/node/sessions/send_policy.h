@@ -50,7 +50,7 @@ class SendPolicy {
   [[nodiscard]] SnapshotPlan choose_preferred_snapshot(const TickHistory& history,
                                                        const LinkState& link) const;
   [[nodiscard]] std::optional<Tick> choose_variable_link_baseline(const LinkState& link) const;
-  [[nodiscard]] std::uint8_t choose_depth(const LinkState& link, Tick baseline) const;
+  [[nodiscard]] std::uint8_t choose_depth(const LinkState& link, const SnapshotPlan& plan) const;
   // Returns the bytes per tick that the snapshots may take.
   [[nodiscard]] double get_allowance(const LinkState& link, bool is_recovery) const;
   // Returns the deficit, in bytes, above which chained snapshots are skipped too.
@@ -76,7 +76,6 @@ class SendPolicy {
   PacketNumber recovery_end_ = 0;      // The number of its last shard.
   // Bit N is set if tick `planned_tick_ - N` counts towards the minimum rate.
   std::bitset<kMaxTickRate> window_;
-  bool was_size_limited_ = false;   // The newest snapshot has reached SnapshotPlan::max_size.
   bool was_limit_minimal_ = false;  // The rate limit was kMinSnapshotRate at `planned_tick_`.
   Tick planned_tick_ = 0;
   std::size_t max_shard_size_ = 0;  // Of the link at `planned_tick_`.
@@ -84,8 +83,7 @@ class SendPolicy {
   // In bytes, as sent.
   double deficit_ = 0;  // The excess over the accumulated allowance.
   double recovery_bytes_ = 0;
-  double mean_snapshot_bytes_ = 0;  // Of all but recovery snapshots, at the least depth.
-  double overhead_bytes_ = 0;       // The mean of the headers and parity of acknowledged deltas.
+  double mean_snapshot_bytes_ = 0;  // Of all but recovery snapshots.
   SnapshotSizes sizes_;
   SnapshotChain chain_;
 };

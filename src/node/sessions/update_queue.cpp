@@ -47,7 +47,7 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
     entry.plan = sessions[player]->plan_tick(history_, now);
     if (entry.plan.snapshot) {
       requests_.push_back({player, entry.plan.snapshot->baseline, entry.plan.snapshot->acknowledged,
-                           entry.plan.snapshot->depth, entry.plan.snapshot->max_size});
+                           entry.plan.snapshot->depth});
     }
   }
   encoder_error_ = catch_game_exception([&] {
@@ -66,7 +66,6 @@ void UpdateQueue::encode_batch(Batch& batch) {
   for (const SnapshotRequest& request : requests_) {
     batch.entries[request.viewer].offset = request.offset;
     batch.entries[request.viewer].size = request.size;
-    batch.entries[request.viewer].plan.snapshot->window = request.window;
   }
 }
 

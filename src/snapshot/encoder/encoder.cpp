@@ -170,9 +170,9 @@ void SnapshotEncoder::encode(std::span<SnapshotRequest> requests, Bytes& output)
     }
     SnapshotRequest& request = requests[view.request_index];
     request.offset = output.size();
-    request.window = write_payload({plan, world, window, state_->division, state_->tables, records,
-                                    workspace.lists, view, request},
-                                   workspace.writer, output);
+    write_payload({plan, world, window, state_->division, state_->tables, records, workspace.lists,
+                   view, request},
+                  workspace.writer, output);
     request.size = output.size() - request.offset;
   }
 }

@@ -8,13 +8,6 @@
 
 namespace tickwire {
 
-// The bytes that chunks take in a payload. Both are 0 if their number does not depend on the
-// request.
-struct WindowSizes {
-  std::size_t actual = 0;
-  std::size_t minimum = 0;  // With a `max_size` of 0.
-};
-
 // Asks for the view of `viewer` at the newest recorded tick: as a delta against its view at
 // `baseline`, or whole. The payload contains neither tick; the caller transmits both.
 struct SnapshotRequest {
@@ -25,14 +18,11 @@ struct SnapshotRequest {
   std::optional<Tick> acknowledged;
   // The payload is enough for a client that has one of the `depth` previous views that were encoded
   // for it. One that has missed them all needs several payloads. With 0, the baseline is enough.
+  // Other values apply only if `baseline` equals `acknowledged`.
   std::size_t depth = 0;
-  // The depth is reduced, down to 2, to make the payload fit this size. Both limits apply only if
-  // `baseline` equals `acknowledged`.
-  std::size_t max_size = SIZE_MAX;
   // Set by the encoder: the position of the payload in the output.
   std::size_t offset = 0;
   std::size_t size = 0;
-  WindowSizes window;
 };
 
 // Holds what it has sent to the clients of one match: their streams of chunks, and the tables.

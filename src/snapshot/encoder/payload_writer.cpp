@@ -340,38 +340,27 @@ void extend_stream(const PayloadRequest& request, WriterScratch& scratch) {
   stream.visible.assign(view.visible.begin(), view.visible.end());
 }
 
-// Writes the chunks since the baseline, with the older ones folded into the newer ones. The rest of
-// the payload has `other_size` bytes.
-WindowSizes write_window(const PayloadRequest& request, std::size_t other_size, Bytes& output) {
-  constexpr std::size_t kMinDepth = 2;  // With 1, a client would never make up for a loss.
+// Writes the chunks since the baseline, with the older ones folded into the newer ones.
+void write_window(const PayloadRequest& request, Bytes& output) {
   const SnapshotRequest& options = request.options;
   const ViewerStream& stream = *request.view.stream;
   const std::span boundaries = stream.find_boundaries(*options.baseline);
-  const auto measure_chunks = [&](std::size_t count) {
-    const std::size_t last = boundaries.size() - 1;
-    return stream.get_bytes_after(boundaries[count == 0 ? 0 : last - std::min(count, last)]).size();
-  };
   const ByteSpan window = stream.get_bytes_after(boundaries.front());
-  ByteSpan block = window;
-  WindowSizes sizes;
-  // Otherwise the client may lack the earlier chunks, or the position of the baseline among them.
-  if (options.baseline == options.acknowledged && !boundaries.front().is_standalone) {
-    const std::size_t room = options.max_size - std::min(options.max_size, other_size);
-    sizes.minimum = std::min(measure_chunks(kMinDepth), kMinDepth * measure_chunks(1));
-    sizes.actual = std::max(std::min(measure_chunks(options.depth), room), sizes.minimum);
-    block = window.last(sizes.actual);
-  }
+  // At any other baseline, the client may not know the position of the window in the stream.
+  const bool folds = options.depth != 0 && options.depth < boundaries.size() &&
+                     options.baseline == options.acknowledged && !boundaries.front().is_standalone;
+  const ByteSpan block =
+      folds ? stream.get_bytes_after(boundaries[boundaries.size() - 1 - options.depth]) : window;
   const ByteSpan older = window.first(window.size() - block.size());
   ByteWriter writer(output);
   writer.write_varint(older.size() + 1);
   writer.write_sized_bytes(block);
   fold_older_bytes(older, request.world.get_tick(), std::span(output).last(block.size()));
-  return sizes;
 }
 
 }  // namespace
 
-WindowSizes write_payload(const PayloadRequest& request, WriterScratch& scratch, Bytes& output) {
+void write_payload(const PayloadRequest& request, WriterScratch& scratch, Bytes& output) {
   const ClientView& view = request.view;
   extend_stream(request, scratch);
   const ByteSpan viewer_section = view.viewer_section.select(request.lists.viewer_sections);
@@ -379,7 +368,6 @@ WindowSizes write_payload(const PayloadRequest& request, WriterScratch& scratch,
       request, reserve_section(request.plan, scratch.direct_section));
   ByteWriter writer(output);
   writer.write_fixed(view.checksum);
-  WindowSizes sizes;
   if (view.is_standalone) {
     view.stream->mark_standalone();
     writer.write_varint(0);
@@ -387,13 +375,10 @@ WindowSizes write_payload(const PayloadRequest& request, WriterScratch& scratch,
         request, view.standalone_chunk, scratch.standalone_context, true,
         reserve_section(request.plan, scratch.chunk)));
   } else {
-    constexpr std::size_t kHeaderBytes = sizeof view.checksum + 4;
-    sizes =
-        write_window(request, kHeaderBytes + viewer_section.size() + direct_section.size(), output);
+    write_window(request, output);
   }
   writer.write_bytes(viewer_section);
   writer.write_bytes(direct_section);
-  return sizes;
 }
 
 }  // namespace tickwire

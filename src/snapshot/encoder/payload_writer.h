@@ -26,6 +26,6 @@ struct PayloadRequest {
 };
 
 // Appends the tick to the view's stream, and the payload to `output`.
-WindowSizes write_payload(const PayloadRequest& request, WriterScratch& scratch, Bytes& output);
+void write_payload(const PayloadRequest& request, WriterScratch& scratch, Bytes& output);
 
 }  // namespace tickwire
