@@ -21,10 +21,10 @@ constexpr double kVeryLowRate = 230;
 constexpr double kMarginalRate = kVeryLowRate / 2;
 
 // Returns the kbit/s that a client gets on a fast `link`.
-double measure_demand(const LinkOptions& link, Duration warm_up = 0s) {
+double measure_demand(const LinkOptions& link, bool requests_depth = true) {
   SessionCluster cluster(make_spec(kBallCount), 1);
   SessionClient& client = cluster.join_client("alice", link);
-  cluster.run_for(warm_up);
+  client.requests_depth = requests_depth;
   return static_cast<double>(measure_downlink(cluster, client.address, 1s).byte_count) * 8 / 1000;
 }
 
@@ -145,9 +145,10 @@ TEST(SnapshotPacingTest, GapBeforeTheRateLimitFallsToTheMinimumIsCompensated) {
 
 TEST(SnapshotPacingTest, LowRateLinkGetsChainedSnapshotsAndNoQueueUntilItsRateRises) {
   LinkOptions link{.rtt_ms = 200, .queue_ms = 1000, .nat = false};
-  link.downlink_kbit_s = measure_demand(link, 10s) * 0.8;
+  link.downlink_kbit_s = measure_demand(make_clean_link(200), /*requests_depth=*/false) * 0.8;
   SessionCluster cluster(make_spec(kBallCount), 1);
   SessionClient& client = cluster.join_client("alice", link);
+  client.requests_depth = false;
   cluster.run_for(5s);
   const DownlinkTraffic thin_traffic = measure_downlink(cluster, client.address, 3s);
   EXPECT_GE(thin_traffic.snapshot_count, 3 * 50);

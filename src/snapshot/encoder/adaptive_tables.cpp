@@ -9,11 +9,11 @@ constexpr std::int64_t kMinFittedRowsPerTick = 192;
 constexpr std::int64_t kEncodedRowsPerFittedRow = 16;
 // A sample spans several ticks, because the records of one are correlated.
 constexpr std::size_t kMaxRowsPerBatch = 48;
-constexpr std::size_t kMaxEarlyRowsPerBatch = 160;  // Until the first sample of full size.
+constexpr std::size_t kMaxEarlyRowsPerBatch = 160;  // For the rough fit.
 constexpr std::size_t kMaxSampleWordCount = 16 * kMaxSampleRowCount;
 constexpr std::uint32_t kMinTargetRowCount = 32;
 constexpr std::uint32_t kSampleGrowthFactor = 7;
-constexpr std::uint32_t kMinPauseTicks = 512;
+constexpr std::uint32_t kMinPauseTicks = 128;
 constexpr std::uint32_t kMaxPauseTicks = 4096;
 // Every client must be sent a new table, so it has to save this share.
 constexpr double kMinGainShare = 0.01;
@@ -105,7 +105,7 @@ void AdaptiveTables::add_rows(std::size_t index, const RecordRows& rows,
   const std::size_t max_count = get_max_row_count(format);
   entry.sample.reserve(max_count * word_count);
   const std::size_t count =
-      std::min({rows.row_count, entry.pause_ticks == 0 ? kMaxEarlyRowsPerBatch : kMaxRowsPerBatch,
+      std::min({rows.row_count, entry.table.empty() ? kMaxEarlyRowsPerBatch : kMaxRowsPerBatch,
                 max_count - entry.row_count});
   for (std::size_t step = 0; step < count; ++step, ++entry.row_count) {
     const std::size_t row = (step * rows.row_count / count + *tick_) % rows.row_count;
