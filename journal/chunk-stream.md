@@ -29,12 +29,44 @@ of 60 to 600 on 32 cores, so times are rough. Commits are named by subject, beca
 | Before | 1,281 (ages 4 to 16) | 643 kbit/s, 83 datagrams/s |
 | Chunks, range coder, models and a depth | 1,022 | 587, 78 (20 s) |
 | Updates predicted from the previous tick's; generations from the view | 945 | 533, 69 |
-| A step count for avatars whose inputs are late | | 1,009 to 981 bytes |
-| The time of an impulse in a longer chunk, and larger early samples | | 511, 66 |
+| A step count for avatars whose inputs are late | | 511, 66; payloads fell from 1,009 to 981 bytes |
+| A safer depth, the time of an impulse in a longer chunk, and the position as a feature | 933 | 519, 67 |
+| Early samples that span more ticks, and an earlier refit | | 521, 67; `hard_motion` fell from 1,570 to 1,458 |
 
 Of the third row, the previous tick gave about 60 bytes and generations about 20. The first step's parts were not measured alone.
 
-RESULTS
+## Results
+
+Simulated, before and after: kbit/s, datagrams per second, and view lag p99.9 in ms. Rows with * are from the last commit, and
+the others from up to five commits before it.
+
+| Link | Before | After |
+| --- | --- | --- |
+| 10% outages, seed 103 * | 643, 83, 98.4 | 521, 67, 98.4 |
+| The same, seeds 103, 1 and 2 | 643, 668, 648; lag 98.4, 94.2, 96.9 | 519, 536, 530; lag 99.7, 101.0, 96.7 |
+| 2% independent | 627, 80, 45.8 | 391, 60, 42.7 |
+| 10% independent | 797, 105, 57.4 | 446, 62, 59.3 |
+| Gilbert | 651, 85, 220.7 | 596, 79, 219.6 |
+| `hard_motion` * | 1,577, 183, 105.2 | 1,458, 173, 104.9 |
+| A crowded world with failovers | 1,544, 178, 104.2 | 1,344, 166, 101.0 |
+| A recorded LTE link | 334, 58, 1,098 | 289, 52, 1,096 |
+| 400 kbit/s | 357, 72, 358 | 358, 73, **433** |
+
+Measured with `codec_bench`, alternately, in us per match tick or per snapshot:
+
+| Work | Before | After |
+| --- | --- | --- |
+| Encoding the arena, cold caches | 326, 286, 333 | **370, 496, 454** |
+| The same, warm | 237 | **369** |
+| Encoding `hard_motion`, cold caches | 427, 389 | **1,304, 1,212** |
+| Decoding an arena snapshot | 17 | 52 |
+
+The OpenArena trace, on which the models were hardly tuned, went from 755 to 706 bytes at ages 4 to 16.
+
+So the targets are missed: the bytes are at the upper limit, the encoder is slower, and thin links have more lag. Of the encoder's
+time, writing chunks, packing records, appending records and writing subsets take about 10% each, gathering rows 5%, and fitting 6% in
+the first 1,500 ticks. Vectorizing the packer cut it from a third of the time to a ninth. The rest is serial work per client: about 130
+intervals and 100 flags and gaps, at 7 cycles of latency each.
 
 ## What failed
 

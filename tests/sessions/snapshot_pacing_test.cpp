@@ -349,6 +349,7 @@ TEST(SnapshotPacingTest, ParityIsSentOnlyWhereLossSplitsSnapshots) {
   const auto count_datagrams = [](const LinkOptions& link) {
     SessionCluster cluster(make_spec(2 * kBallCount), 1);
     SessionClient& client = cluster.join_client("alice", link);
+    client.requests_depth = false;
     const std::size_t view_count = client.views.size();
     const DownlinkTraffic traffic = measure_downlink(cluster, client.address, 5s);
     EXPECT_GE(client.views.size() - view_count, 255);
