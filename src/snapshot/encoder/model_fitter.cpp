@@ -49,7 +49,7 @@ double fit_distribution(const Histogram& counts, std::size_t row_count, Distribu
   // The best scale is near the median token.
   constexpr unsigned kSearchedScaleCount = 8;
   unsigned median = 1;
-  for (double count = counts[1]; 2 * count < nonzero_count; count += counts[median]) {
+  for (std::size_t count = counts[1]; 2 * count < row_count - counts[0]; count += counts[median]) {
     ++median;
   }
   const unsigned first_curve =
