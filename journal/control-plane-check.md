@@ -129,7 +129,7 @@ cores. Each held in one further run without it.
 
 ## Later fixes
 
-These have simulator or unit tests. Their cases on real processes have not been repeated, unless a line says so.
+The case of each holds on real processes at cdb2196f, in one run that the author of two of the fixes made.
 
 - **`running` after `aborted`.** A primary whose silent voters have been a quorum for 5 s answers backend requests with
   `unavailable`, and a decided abort in the store reaches its voters. An abort that the backend requests within those 5 s remains
@@ -137,3 +137,6 @@ These have simulator or unit tests. Their cases on real processes have not been 
 - **The export during a trim.** The scan read a new segment's header before the writer had written it, and its records afterwards.
   It now reads that header again.
 - **The blocking destructor** is removed, and the lost closing messages are a known issue again.
+
+On that commit and an otherwise idle machine, one real run each of `game_faults` and `store_outage` passed, with a view lag at p99.9 of
+97.8 and 98.5 ms.
