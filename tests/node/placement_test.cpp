@@ -1,6 +1,7 @@
 #include <set>
 
 #include "node/cluster_fixture.h"
+#include "support/seed_limit.h"
 
 namespace tickwire::test {
 namespace {
@@ -151,7 +152,8 @@ TEST_F(PlacementTest, MatchesOfAFailedMachineLandOnManyOthers) {
 class SeededPlacementTest : public PlacementTest,
                             public testing::WithParamInterface<std::uint64_t> {};
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SeededPlacementTest, testing::Range<std::uint64_t>(1, 11));
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededPlacementTest,
+                         testing::Range<std::uint64_t>(1, 1 + test::limit_seed_count(10)));
 
 TEST_P(SeededPlacementTest, MatchesOfAFailedMachineSpreadEvenly) {
   start_cluster({.seed = GetParam(), .cluster = {.node_count = 5}});

@@ -8,6 +8,7 @@
 #include "scenario/simulation/random_scenario.h"
 #include "scenario/simulation/simulation.h"
 #include "support/known_failure.h"
+#include "support/seed_limit.h"
 
 namespace tickwire {
 namespace {
@@ -62,6 +63,11 @@ std::vector<std::string> find_failures(Scenario scenario, std::string_view sympt
   return failures;
 }
 
+void expect_no_failure(Scenario scenario, std::string_view symptom, int seed_count = 100) {
+  EXPECT_THAT(find_failures(std::move(scenario), symptom, test::limit_seed_count(seed_count)),
+              testing::IsEmpty());
+}
+
 void expect_known_scenario_failure(Scenario scenario, std::string_view symptom,
                                    int seed_count = 100) {
   const std::vector<std::string> failures = find_failures(std::move(scenario), symptom, seed_count);
@@ -86,8 +92,7 @@ TEST(SlowMachineKnownIssueTest, PlayResumesIfAThrottledPrimarysPeersLoseDatagram
 }
 
 TEST(LossyPathTest, LargeFramesCrossALongAndLossyPath) {
-  EXPECT_THAT(find_failures(read_open_fault("large_frames_on_lossy_path"), kLateResume, 3),
-              testing::IsEmpty());
+  expect_no_failure(read_open_fault("large_frames_on_lossy_path"), kLateResume, 3);
 }
 
 // Its proposal to four voters takes seconds, and delays its handover.
@@ -116,26 +121,23 @@ TEST(StoreOutageTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage) {
                       .action = FaultAction::kPause,
                       .targets = {FaultTarget::kStoreAll},
                       .duration_s = 8}};
-  EXPECT_THAT(find_failures(scenario, kLateResume), testing::IsEmpty());
+  expect_no_failure(scenario, kLateResume);
 }
 
 TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterAFault) {
   expect_known_scenario_failure(read_open_fault("sweep_9082363"), kLowRate);
 }
 
-#ifdef NDEBUG  // These seeds are too costly for the sanitizer presets.
 TEST(OverloadScenarioTest, FullClusterKeepsTheMinimumRateAfterADrain) {
-  EXPECT_THAT(find_failures(read_open_fault("sweep_9005119"), kLowRate, 3), testing::IsEmpty());
+  expect_no_failure(read_open_fault("sweep_9005119"), kLowRate, 3);
 }
-#endif
 
 TEST(StoreOutageTest, HandoverThroughASlowStoreKeepsTheMinimumRate) {
-  EXPECT_THAT(find_failures(read_open_fault("slow_store_handover"), kLowRate), testing::IsEmpty());
+  expect_no_failure(read_open_fault("slow_store_handover"), kLowRate);
 }
 
 TEST(OverloadScenarioTest, HeavyGameKeepsTheMinimumRateAfterTheLossOfANode) {
-  EXPECT_THAT(find_failures(read_open_fault("heavy_game_with_node_loss"), kLowRate, 3),
-              testing::IsEmpty());
+  expect_no_failure(read_open_fault("heavy_game_with_node_loss"), kLowRate, 3);
 }
 
 TEST(OverloadKnownIssueTest, FullWorkerKeepsTheMinimumRateWithHeavyLossToItsOnlyStandby) {
@@ -167,13 +169,17 @@ Scenario read_zone_loss() {
   return scenario;
 }
 
-TEST(ZoneLossTest, PlayResumesIfTheStoreIsNearItsLimit) {
-  EXPECT_THAT(find_failures(read_zone_loss(), kLateResume, 10), testing::IsEmpty());
+class ZoneLossTest : public testing::TestWithParam<int> {};
+
+TEST_P(ZoneLossTest, PlayResumesAndMatchesEndOnRequestIfTheStoreIsNearItsLimit) {
+  Scenario scenario = read_zone_loss();
+  scenario.seed += GetParam();
+  EXPECT_THAT(find_failures(scenario, /*symptom=*/"", /*seed_count=*/1),
+              testing::Each(testing::Not(testing::AnyOf(
+                  testing::HasSubstr(kLateResume), testing::HasSubstr("did not end on request")))));
 }
 
-TEST(ZoneLossTest, MatchEndsOnRequestWhileTheStoreIsSaturated) {
-  EXPECT_THAT(find_failures(read_zone_loss(), "did not end on request", 10), testing::IsEmpty());
-}
+INSTANTIATE_TEST_SUITE_P(Seeds, ZoneLossTest, testing::Range(0, test::limit_seed_count(10)));
 
 TEST(LatencyKnownIssueTest, ViewAgeIsWithin100MillisecondsOnALongPath) {
   expect_known_bound_failure(read_peak({"link.rtt_ms=200", "link.loss_percent=2"}),

@@ -5,6 +5,7 @@
 #include "arena/game.h"
 #include "scenario/simulation/random_scenario.h"
 #include "scenario/simulation/simulation.h"
+#include "support/seed_limit.h"
 
 namespace tickwire {
 namespace {
@@ -69,7 +70,8 @@ TEST_P(CreationBurstTest, LossOnTheLinkToTheOnlyStandbyKeepsTheMinimumRate) {
   expect_no_failure();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, CreationBurstTest, testing::Range<std::uint64_t>(1, 21));
+INSTANTIATE_TEST_SUITE_P(Seeds, CreationBurstTest,
+                         testing::Range<std::uint64_t>(1, 1 + test::limit_seed_count(20)));
 
 }  // namespace
 }  // namespace tickwire

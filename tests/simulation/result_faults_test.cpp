@@ -5,6 +5,7 @@
 #include "arena/game.h"
 #include "scenario/report/report.h"
 #include "scenario/simulation/simulation.h"
+#include "support/seed_limit.h"
 
 namespace tickwire {
 namespace {
@@ -21,7 +22,8 @@ std::vector<std::string> find_failures(Scenario scenario, std::string_view sympt
                                        int seed_count) {
   const Application application{arena::make_game_definition(), arena::create_bot};
   std::vector<std::string> failures;
-  for (int index = 0; index < seed_count && failures.empty(); ++index, ++scenario.seed) {
+  for (int index = 0; index < test::limit_seed_count(seed_count) && failures.empty();
+       ++index, ++scenario.seed) {
     const SimulationResult result = simulate_scenario(scenario, application);
     build_report(scenario, RunMode::kSimulated, result.record, result.check_result)
         .at("failures")

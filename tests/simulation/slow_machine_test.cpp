@@ -6,6 +6,7 @@
 #include "scenario/report/report.h"
 #include "scenario/simulation/random_scenario.h"
 #include "scenario/simulation/simulation.h"
+#include "support/seed_limit.h"
 
 namespace tickwire {
 namespace {
@@ -13,7 +14,7 @@ namespace {
 class SlowMachineScenarioTest : public testing::Test {
  protected:
   void expect_success(int seed_count = 3) {
-    for (int index = 0; index < seed_count; ++index, ++scenario.seed) {
+    for (int index = 0; index < test::limit_seed_count(seed_count); ++index, ++scenario.seed) {
       const SimulationResult result = simulate_scenario(scenario, application);
       EXPECT_THAT(build_report(scenario, RunMode::kSimulated, result.record, result.check_result)
                       .at("failures")
@@ -85,7 +86,7 @@ TEST_P(TakeoverAfterHandoverTest, FormerPrimaryDoesNotTakeItsMatchBackUnderHeavy
 }
 
 INSTANTIATE_TEST_SUITE_P(SeedRanges, TakeoverAfterHandoverTest,
-                         testing::Range<std::uint64_t>(0, 10));
+                         testing::Range<std::uint64_t>(0, test::limit_seed_count(10)));
 
 }  // namespace
 }  // namespace tickwire

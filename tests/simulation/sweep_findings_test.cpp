@@ -6,6 +6,7 @@
 #include "scenario/report/report.h"
 #include "scenario/simulation/random_scenario.h"
 #include "scenario/simulation/simulation.h"
+#include "support/seed_limit.h"
 
 namespace tickwire {
 namespace {
@@ -15,8 +16,9 @@ using enum FaultTarget;
 
 class SweepFindingTest : public testing::Test {
  protected:
-  void expect_no_failure(std::uint64_t seed_count) {
-    for (scenario.seed = 1; scenario.seed <= seed_count; ++scenario.seed) {
+  void expect_no_failure(int seed_count) {
+    const std::uint64_t last_seed = test::limit_seed_count(seed_count);
+    for (scenario.seed = 1; scenario.seed <= last_seed; ++scenario.seed) {
       const SimulationResult result = simulate_scenario(scenario, application);
       const Report report =
           build_report(scenario, RunMode::kSimulated, result.record, result.check_result);

@@ -22,8 +22,6 @@ class LocalPostgresTest : public DirectoryTest {
   void expect_data_in_namespace(const std::string& flags) {
     if (is_in_test_namespaces()) {
       expect_data_in_directory();
-    } else if (!can_create_namespaces(flags)) {
-      GTEST_SKIP() << "user namespaces are not available";
     } else {
       EXPECT_EQ(run_test_in_namespaces(flags, get_path("log")), 0) << *read_file(get_path("log"));
     }
