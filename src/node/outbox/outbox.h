@@ -30,6 +30,8 @@ class Outbox {
   [[nodiscard]] TimePoint get_last_upload_time() const { return last_upload_time_; }
 
  private:
+  static constexpr Duration kStoreRetryDelay = 500ms;
+
   // One incarnation.
   struct Entry {
     PublishedRecord record;  // The newest that this node knows.

@@ -1,0 +1,273 @@
+// Decides when each entry is reported to the store, and acts on its receipt.
+#include <algorithm>
+
+#include "node/outbox/outbox.h"
+
+namespace tickwire {
+namespace {
+
+// After an error that concerns one match, such as a malformed row.
+constexpr Duration kRejectionRetryDelay = 10s;
+// Bounds the rate of a node's repeated reports, however many files it retains.
+constexpr Duration kReportIntervalPerMatch = 100ms;
+// These retained matches are exempt from that bound.
+constexpr std::size_t kNewestMatchCount = 8;
+
+}  // namespace
+
+void Outbox::schedule_report(Entry& entry, Duration delay) {
+  schedule_.erase({entry.report_time, entry.get_incarnation()});
+  entry.report_time = std::min(entry.report_time, context_.get_now() + delay);
+  if (!entry.is_busy) {
+    schedule_.emplace(entry.report_time, entry.get_incarnation());
+    schedule_batch();
+  }
+}
+
+void Outbox::schedule_batch() {
+  if (schedule_.empty() || is_reporting_) {
+    return;
+  }
+  const TimePoint time = std::max({schedule_.begin()->first, retry_time_, context_.get_now()});
+  if (time < batch_time_) {
+    batch_time_ = time;
+    context_.scheduler.run_at(time, [this, time] {
+      if (batch_time_ == time) {
+        batch_time_ = kNever;
+        send_batch();
+      }
+    });
+  }
+}
+
+void Outbox::repeat_all_reports() {
+  for (auto& [incarnation, entry] : entries_) {
+    entry.is_repeated = true;
+    schedule_report(entry, 0s);
+  }
+}
+
+void Outbox::send_batch() {
+  is_reporting_ = true;
+  StoreReportMatches request;
+  std::vector<std::pair<Entry*, std::uint64_t>> versions;
+  while (!schedule_.empty() && versions.size() < kMaxReportsPerRequest) {
+    Entry& entry = entries_.at(schedule_.begin()->second);
+    if (entry.report_time > context_.get_now() ||
+        (!versions.empty() && (entry.is_isolated || versions.front().first->is_isolated))) {
+      break;
+    }
+    schedule_.erase(schedule_.begin());
+    entry.is_busy = true;
+    entry.report_time = kNever;
+    if (!entry.content && (entry.needs_content || entry.record.revision == 0)) {
+      queue_transfer(
+          [this, &entry] { read_content(entry, std::make_shared<std::optional<JournalScan>>()); });
+    } else if (entry.is_unstarted()) {
+      fetch_record(entry);
+    } else {
+      entry.is_reported = true;
+      entry.first_report_time = entry.first_report_time.value_or(context_.io.get_wall_time());
+      request.reports.push_back(make_report(entry));
+      versions.emplace_back(&entry, entry.version);
+    }
+  }
+  if (versions.empty()) {
+    is_reporting_ = false;
+    schedule_batch();
+    return;
+  }
+  context_.store.submit(std::move(request),
+                        [this, versions](const Result<std::vector<MatchReceipt>>& receipts) {
+                          const Duration retry_delay = handle_store_status(receipts.get_status());
+                          for (std::size_t index = 0; index < versions.size(); ++index) {
+                            const auto& [entry, version] = versions[index];
+                            entry->is_isolated = retry_delay > 0s;
+                            receipts.is_ok() && entry->version == version
+                                ? handle_receipt(*entry, (*receipts)[index])
+                                : finish_step(*entry, versions.size() == 1 ? retry_delay : 0s);
+                          }
+                          if (receipts.is_ok()) {
+                            handle_recovery_time(receipts->front().recovery_time);
+                          }
+                          is_reporting_ = false;
+                          schedule_batch();
+                        });
+}
+
+void Outbox::handle_receipt(Entry& entry, const MatchReceipt& receipt) {
+  if (receipt.has_final_record && !entry.record.is_final()) {
+    fetch_record(entry);
+    return;
+  }
+  entry.needs_content = !entry.files.empty() && !receipt.is_complete && !receipt.is_pruned;
+  const auto next = std::ranges::find_if(receipt.next_events,
+                                         [](const auto& event) { return event.has_value(); });
+  const bool needs_pages = next != receipt.next_events.end();
+  if (entry.needs_content && (!entry.content || needs_pages || entry.content->has_io_error)) {
+    if (pending_.insert(entry.get_incarnation()).second && entry.has_outcome_file &&
+        !entry.is_repeated) {
+      repeat_all_reports();
+    }
+    if (!entry.content) {
+      entry.needs_content = entry.upload_time <= context_.get_now();
+      finish_step(entry, entry.needs_content ? 0s : entry.upload_time - context_.get_now());
+    } else if (needs_pages) {
+      const CopySource& source = entry.content->sources.begin()[next - receipt.next_events.begin()];
+      queue_transfer(
+          [this, &entry, source, first = **next] { upload_pages(entry, source, first); });
+    } else {
+      entry.content.reset();
+      finish_step(entry, advance_report_interval(entry));
+    }
+    return;
+  }
+  // The store has all that it will accept, but the disk may have more.
+  const bool must_keep_files =
+      receipt.is_pruned
+          ? !entry.files.empty() && !entry.has_outcome_file
+          : entry.needs_content && entry.content->has_damaged_file && !receipt.is_acknowledged;
+  if (must_keep_files) {
+    keep_files(entry, receipt.is_pruned);
+    return;
+  }
+  mark_confirmed(entry);
+  if (!entry.needs_content) {
+    entry.content.reset();
+  }
+  if (receipt.has_final_record || receipt.is_pruned) {
+    // A later upload can prove that more of a file's events belong to an incomplete result.
+    retain_files(entry, /*may_delete=*/!entry.needs_content || receipt.is_acknowledged);
+  } else if (entry.needs_content) {
+    fetch_record(entry);
+  } else {
+    finish_step(entry, advance_report_interval(entry));
+  }
+}
+
+void Outbox::fetch_record(Entry& entry) {
+  context_.store.submit(
+      StoreGetMatch{entry.record.match_id, entry.get_incarnation()},
+      [this, &entry](const Result<MatchLookup>& lookup) {
+        const Duration retry_delay = handle_store_status(lookup.get_status());
+        const std::uint64_t version = entry.version;
+        if (lookup.is_ok() && lookup->match) {
+          const PublishedRecord record{entry.record.match_id, lookup->match->revision,
+                                       lookup->match->record};
+          add_record(record);
+          // A primary that is cut off from its peers learns the outcome of a ballot here.
+          if (record.is_final() && record.config.abort_cause != AbortCause::kQuorumLost &&
+              registry_.get_matches().contains(entry.get_incarnation())) {
+            registry_.add_record(record);
+          }
+        }
+        if (!lookup.is_ok() || entry.version != version) {
+          finish_step(entry, retry_delay);
+        } else if (entry.is_unstarted()) {
+          mark_confirmed(entry);
+          retain_files(entry, /*may_delete=*/true);
+        } else {
+          // The match's current replicas may lack the older events.
+          if (const ReplicaEndpoint& primary = entry.record.config.primary; primary.id != 0) {
+            context_.rpc.call(primary.worker,
+                              OfferHistoryRequest{primary.id, context_.options.endpoint}, {500ms},
+                              [](const Result<bool>& /*has_replica*/) {});
+          }
+          finish_step(entry, advance_report_interval(entry));
+        }
+      });
+}
+
+void Outbox::finish_step(Entry& entry, Duration delay) {
+  entry.is_busy = false;
+  schedule_report(entry, delay);
+}
+
+void Outbox::mark_newest(const Entry& entry) {
+  std::erase(newest_, entry.get_incarnation());
+  newest_.push_front(entry.get_incarnation());
+  newest_.resize(std::min(newest_.size(), kNewestMatchCount));
+}
+
+void Outbox::mark_confirmed(Entry& entry) {
+  entry.is_repeated = false;
+  unconfirmed_.erase(entry.get_incarnation());
+  if (pending_.erase(entry.get_incarnation()) > 0) {
+    last_upload_time_ = context_.get_now();
+  }
+}
+
+// The operator waits for a pass that has started in recovery mode.
+void Outbox::handle_recovery_time(WallTime time) {
+  if (std::exchange(recovery_time_, time) != time && time != WallTime() && pass_start_time_) {
+    start_pass();
+    repeat_all_reports();
+  }
+}
+
+void Outbox::start_pass() {
+  pass_start_time_ = context_.get_now();
+  for (const auto& [incarnation, entry] : entries_) {
+    unconfirmed_.insert(incarnation);
+  }
+}
+
+void Outbox::poll_pass() {
+  std::erase_if(unconfirmed_, [&](Incarnation key) { return !entries_.contains(key); });
+  if (unconfirmed_.empty() && registry_.is_loaded()) {
+    if (pass_start_time_) {
+      context_.store.submit(StoreFinishReconciliation{context_.options.endpoint.node,
+                                                      context_.get_now() - *pass_start_time_},
+                            [](const Result<std::monostate>& /*response*/) {});
+    }
+    start_pass();
+  }
+  context_.scheduler.run_after(5s, [this] { poll_pass(); });
+}
+
+MatchReport Outbox::make_report(const Entry& entry) const {
+  MatchReport report{entry.record.match_id, entry.record.revision, entry.record.config,
+                     is_live(entry) ? MatchActivity::kLive : MatchActivity::kUnknown};
+  report.first_report_time = entry.first_report_time.value_or(WallTime());
+  if (entry.content) {
+    report.creation_time = entry.content->creation_time;
+    std::ranges::transform(entry.content->sources, std::back_inserter(report.copies),
+                           &CopySource::copy);
+  }
+  if (is_loaded_ && !has_unreadable_data_) {
+    for (const ReplicaId replica_id : entry.list_replicas_without_file(true)) {
+      report.copies.push_back({.replica_id = replica_id, .is_lost = true});
+    }
+  }
+  return report;
+}
+
+bool Outbox::is_live(const Entry& entry) const {
+  const auto match = registry_.get_matches().find(entry.get_incarnation());
+  return match != registry_.get_matches().end() && match->second.is_live;
+}
+
+Duration Outbox::advance_report_interval(Entry& entry) const {
+  const bool is_frequent =
+      is_live(entry) || std::ranges::count(newest_, entry.get_incarnation()) > 0;
+  const Duration limit = is_frequent ? 0s : kReportIntervalPerMatch * std::ssize(entries_);
+  entry.report_interval = std::max(std::min(2 * entry.report_interval, limit), kLiveReportInterval);
+  return get_period_delay(entry.report_interval);
+}
+
+Duration Outbox::get_period_delay(Duration interval) const {
+  return interval - (context_.get_now() + interval - period_origin_) % kLiveReportInterval;
+}
+
+Duration Outbox::handle_store_status(const Status& status) {
+  if (!std::exchange(has_store_error_, !status.is_ok()) && !status.is_ok()) {
+    report_event(NodeEventKind::kStoreError, {}, "cannot report matches: " + status.get_message());
+  }
+  if (status.get_code() == StatusCode::kUnavailable) {
+    retry_time_ = context_.get_now() + context_.draw_delay(kStoreRetryDelay);
+    return 0s;
+  }
+  return status.is_ok() ? 0s : kRejectionRetryDelay;
+}
+
+}  // namespace tickwire
