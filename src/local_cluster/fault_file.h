@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "runtime/process/fault_injector.h"
+#include "runtime/system/fault_injector.h"
 #include "tickwire/status.h"
 
 namespace tickwire {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "runtime/process/fault_injector.h"
+#include "runtime/system/fault_injector.h"
 #include "tickwire/random.h"
 
 namespace tickwire {

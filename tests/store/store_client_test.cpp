@@ -3,7 +3,7 @@
 #include <future>
 
 #include "local_cluster/port_reservation.h"
-#include "runtime/process/fault_injector.h"
+#include "runtime/system/fault_injector.h"
 #include "store/memory_store.h"
 #include "store/store_fixture.h"
 

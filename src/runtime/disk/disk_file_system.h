@@ -4,7 +4,7 @@
 #include <map>
 
 #include "journal/file_system.h"
-#include "runtime/process/fault_injector.h"
+#include "runtime/system/fault_injector.h"
 #include "runtime/system/system.h"
 
 namespace tickwire {

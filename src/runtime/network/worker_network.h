@@ -2,8 +2,8 @@
 #pragma once
 
 #include "runtime/network/datagram_channel.h"
-#include "runtime/process/fault_injector.h"
-#include "runtime/process/worker_report.h"
+#include "runtime/network/traffic_counters.h"
+#include "runtime/system/fault_injector.h"
 
 namespace tickwire {
 

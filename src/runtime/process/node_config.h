@@ -8,8 +8,8 @@
 #include <string>
 
 #include "journal/journal_writer.h"
-#include "runtime/process/fault_injector.h"
 #include "runtime/sql/store_client.h"
+#include "runtime/system/fault_injector.h"
 #include "tickwire/address.h"
 
 namespace tickwire {

@@ -4,21 +4,13 @@
 #include <vector>
 
 #include "node/worker/worker.h"
-#include "runtime/network/udp_socket.h"
+#include "runtime/network/traffic_counters.h"
 
 namespace tickwire {
 
 // A worker reports after each NodeEvent, every kWorkerReportInterval, and when it stops.
 // SIGKILL loses the tick start delays and counter increments of at most two intervals.
 inline constexpr Duration kWorkerReportInterval = 250ms;
-
-struct TrafficCounters {
-  std::uint64_t received_datagram_count = 0;
-  SendCounters sent;
-  bool is_gso_enabled = true;
-  TICKWIRE_FIELDS(received_datagram_count, sent.datagram_count, sent.byte_count,
-                  sent.dropped_datagram_count, is_gso_enabled)
-};
 
 struct WorkerReport {
   WorkerId worker_id = 0;         // New after a restart, when the counters start again from 0.

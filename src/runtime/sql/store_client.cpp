@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "common/error.h"
-#include "runtime/process/fault_injector.h"
 #include "runtime/sql/store_connector.h"
+#include "runtime/system/fault_injector.h"
 #include "store/sql_store.h"
 
 namespace tickwire {

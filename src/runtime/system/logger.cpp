@@ -2,7 +2,7 @@
 
 #include <spdlog/sinks/stdout_sinks.h>
 
-#include "runtime/http/json_mapping.h"
+#include <nlohmann/json.hpp>
 
 namespace tickwire {
 namespace {
@@ -22,11 +22,13 @@ Logger::Logger(std::string node_name)
                        spdlog::pattern_time_type::utc);
 }
 
-void Logger::log(LogLevel level, std::string_view event, const Json& fields) const {
-  Json line{{"node", node_name_}, {"event", event}};
+void Logger::log(LogLevel level, std::string_view event,
+                 const nlohmann::ordered_json& fields) const {
+  nlohmann::ordered_json line{{"node", node_name_}, {"event", event}};
   line.update(fields);
   // The pattern supplies the opening brace.
-  logger_->log(kLevels.at(static_cast<std::size_t>(level)), "{}", format_json(line).substr(1));
+  logger_->log(kLevels.at(static_cast<std::size_t>(level)), "{}",
+               line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace).substr(1));
 }
 
 }  // namespace tickwire

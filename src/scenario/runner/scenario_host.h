@@ -3,7 +3,7 @@
 
 #include "common/error.h"
 #include "node/services/control.h"
-#include "runtime/process/node_conditions.h"
+#include "runtime/system/node_conditions.h"
 #include "scenario/bots/player_messages.h"
 #include "scenario/scenario.h"
 

@@ -3,7 +3,7 @@
 
 #include "match/game_server.h"
 #include "node/services/game_process.h"
-#include "runtime/process/node_conditions.h"
+#include "runtime/system/node_conditions.h"
 #include "scenario/simulation/cpu_costs.h"
 
 namespace tickwire {

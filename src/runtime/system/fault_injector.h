@@ -8,7 +8,7 @@
 
 #include "common/received_datagram.h"
 #include "journal/file_system.h"
-#include "runtime/process/node_conditions.h"
+#include "runtime/system/node_conditions.h"
 
 namespace tickwire {
 
