@@ -22,24 +22,35 @@ done
 has_stage() { [[ " ${stages[*]} " == *" $1 "* ]]; }
 print_step() { echo "[$SECONDS s] $*"; }
 
-# Starts the tests of the preset $1 in the background, with the further arguments for ctest.
-declare -A test_pids
+# Starts the command from $2 on in the background, with its output in build/logs/$1.log.
+job_names=() job_pids=()
+start_job() {
+  print_step "Starting $1, whose progress is in build/logs/$1.log"
+  "${@:2}" >"build/logs/$1.log" 2>&1 &
+  job_names+=("$1") job_pids+=($!)
+}
+
+# Starts the tests of the preset $1, with the further arguments for ctest.
 start_tests() {
-  ctest --test-dir "build/$1" --output-on-failure --no-tests=error "${@:2}" >"build/$1/ctest.log" 2>&1 &
-  test_pids[$1]=$!
+  start_job "$1" ctest --test-dir "build/$1" --output-on-failure --no-tests=error "${@:2}"
 }
 
-# Prints the results of the started tests of each preset, and exits if any test has failed.
-wait_for_tests() {
-  local preset exit_status=0
-  for preset in "${presets[@]}"; do
-    print_step "Waiting for the tests of $preset, whose progress is in build/$preset/ctest.log"
-    wait "${test_pids[$preset]}" || exit_status=$?
-    grep -v -E '^ +Start +[0-9]+: | Passed +[0-9.]+ sec$' "build/$preset/ctest.log"
+# Prints the output of the started jobs without the passed tests, and exits if any job has failed.
+wait_for_jobs() {
+  local index failed_names=()
+  for index in "${!job_pids[@]}"; do
+    wait "${job_pids[index]}" || failed_names+=("${job_names[index]}")
+    print_step "Finished ${job_names[index]}"
+    sed -E '/^ +Start +[0-9]+: | Passed +[0-9.]+ sec$/d' "build/logs/${job_names[index]}.log"
   done
-  ((exit_status == 0)) || exit "$exit_status"
+  ((${#failed_names[@]} == 0)) || { print_step "Failed: ${failed_names[*]}" >&2 && exit 1; }
+  job_names=() job_pids=()
 }
 
+# Real-time tests mostly wait, so they overlap if each has spare cores.
+wait_for_spare_cores() { (($(nproc) >= 24)) || wait_for_jobs; }
+
+mkdir -p build/logs
 install_packages "${BUILD_PACKAGES[@]}" "${TEST_PACKAGES[@]}"
 trap stop_background_jobs EXIT
 
@@ -48,37 +59,30 @@ for preset in "${presets[@]}"; do
   print_step "Building $preset"
   cmake --preset "$preset" --log-level=WARNING >/dev/null
   nice cmake --build --preset "$preset"
-  start_tests "$preset" --parallel "$(nproc)" --label-exclude end_to_end
+  start_tests "$preset" --parallel $((($(nproc) + 1) / 2)) --label-exclude end_to_end
 done
-if has_stage lint; then
-  print_step "Linting"
-  nice scripts/lint.sh
-fi
-if has_stage model; then
-  print_step "Checking the models"
-  nice scripts/test_model.sh
-fi
-if has_stage arm64; then
-  print_step "Running the arm64 test"
-  nice scripts/test_arm64.sh
-fi
-wait_for_tests
+! has_stage lint || start_job lint nice scripts/lint.sh
+! has_stage model || start_job model nice scripts/test_model.sh
+! has_stage arm64 || start_job arm64 nice scripts/test_arm64.sh
+wait_for_jobs
 
-# The remaining tests run in real time and mostly wait. They overlap only if each has spare cores.
-# Builds beside them use SCHED_IDLE, as level loads do, which would otherwise starve.
-is_overlapping=$(($(nproc) >= 24))
-end_to_end_job_count=$((($(nproc) + 7) / 8))
+# The remaining tests run in real time. The builds among them use SCHED_IDLE.
+if has_stage client || has_stage packaging || has_stage viewer; then
+  scripts/build.sh all >/dev/null
+fi
 for preset in "${presets[@]}"; do
-  print_step "Running the end-to-end tests of $preset"
-  start_tests "$preset" --parallel "$end_to_end_job_count" --label-regex end_to_end
-  ((is_overlapping)) || tail --pid "${test_pids[$preset]}" --follow /dev/null
+  start_tests "$preset" --parallel $((($(nproc) + 7) / 8)) --label-regex end_to_end
+  wait_for_spare_cores
 done
-for stage in client packaging viewer; do
-  if has_stage "$stage"; then
-    print_step "Running the $stage test"
-    scripts/build.sh >/dev/null
-    "scripts/test_$stage.sh"
-  fi
+for stage in client viewer; do
+  ! has_stage "$stage" || start_job "$stage" "scripts/test_$stage.sh"
+  wait_for_spare_cores
 done
-wait_for_tests
+if has_stage packaging; then
+  for group in installation fetch_content deb; do
+    start_job "packaging_$group" scripts/test_packaging.sh "$group"
+    wait_for_spare_cores
+  done
+fi
+wait_for_jobs
 print_step "Passed: ${stages[*]}"

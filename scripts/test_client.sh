@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Tests the self-contained client of each platform: its size, its dependencies, and a match with a
-# failover, natively, under qemu-user and under Wine.
+# failover, natively, under qemu-user and under Wine. Requires a finished build/release, with hockey.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 root=$PWD
@@ -67,7 +67,6 @@ check_server_without_aes() {
   done
 }
 
-scripts/build.sh hockey >/dev/null
 check_server_without_aes
 check_csharp_binding
 for platform in linux-x86_64 linux-x86_64-libcxx linux-arm64 windows-x86_64; do

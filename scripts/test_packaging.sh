@@ -139,8 +139,16 @@ test_deb() {
   play_scenario deb_hockey/hockey
 }
 
+test_installation() {
+  local name
+  for name in find_package production_node manual_links c_api engines client_only; do
+    echo "Packaging test: $name"
+    "test_$name"
+  done
+}
+
 tests=("$@")
-((${#tests[@]} > 0)) || tests=(find_package production_node manual_links c_api engines client_only fetch_content deb)
+((${#tests[@]} > 0)) || tests=(installation fetch_content deb)
 for name in "${tests[@]}"; do
   echo "Packaging test: $name"
   "test_$name"
