@@ -21,7 +21,7 @@ and snapshot rate with both commits. The other runs passed.
 
 ## Drains, gray failures and heavy games
 
-The same method, with 5491534 against ebf3861 plus the [trim of each thread's heap](bug-heap-top-not-returned.md). Every run passed.
+The same method, with 5491534 against ebf3861 plus the [trim of each thread's heap](bugs/heap-top-not-returned.md). Every run passed.
 
 | Scenario | Figure | Old | New |
 | --- | --- | --- | --- |

@@ -16,7 +16,7 @@ one. Waiting for the cycle looked necessary, lest a late heartbeat register the 
 heartbeats of a deregistered run.
 
 **The rebuild.** It scanned the whole journal in one task of the archive thread, which also writes and reads every other outbox
-file. At 4 GiB that had taken [6.7 s](bug-corrupt-result-blocks-reads.md) on real processes. Options, of which only the last was built:
+file. At 4 GiB that had taken [6.7 s](bugs/corrupt-result-blocks-reads.md) on real processes. Options, of which only the last was built:
 
 - Another thread. It needs a second owner of the directory, and a model of it in the simulator.
 - The log's segment range in the file's header. That changes the format, and fails if the header is the damaged part.

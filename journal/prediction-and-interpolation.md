@@ -30,7 +30,7 @@ spawns by the schema's motion model, confirmed or not, so that confirmation caus
 The first version moved them after each resimulated input, as the server does. That was 1.6% of the
 benchmark's profile with 63 players. With one player, who owned all 1,200 projectiles, it took more time than
 decoding (9.5% of the profile against 5.6%, after a first attempt that only cached the column pointers).
-So d732954 moved each object once per view, in closed form. That gave [wrong predictions](bug-resimulated-spawn-motion.md), and was undone.
+So d732954 moved each object once per view, in closed form. That gave [wrong predictions](bugs/resimulated-spawn-motion.md), and was undone.
 
 ## The interpolation delay
 

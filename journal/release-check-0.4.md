@@ -28,9 +28,9 @@ and 505 failures were marked as known issues.
 
 | Seeds | Failure |
 | --- | --- |
-| 563768 | Two creations overlap a restore of etcd and start two histories, so the result lacks an event that a player received ([known](bug-late-sweep-wrong-answers.md)). |
-| 542201, 544225 | A result is `not_found` while its holders are down after a loss of keys or a restore ([known](bug-late-sweep-wrong-answers.md)). |
-| 553796 | A result is `not_found` after [a delayed write of the store's identity](bug-delayed-identity-write.md). |
+| 563768 | Two creations overlap a restore of etcd and start two histories, so the result lacks an event that a player received ([known](bugs/late-sweep-wrong-answers.md)). |
+| 542201, 544225 | A result is `not_found` while its holders are down after a loss of keys or a restore ([known](bugs/late-sweep-wrong-answers.md)). |
+| 553796 | A result is `not_found` after [a delayed write of the store's identity](bugs/delayed-identity-write.md). |
 | 577860 | With a throttled primary, three new standbys do not answer, and the match is aborted. Not analysed further. |
 | 506683, 517554, 543099, 578338, 597352 | In a cluster of two or three nodes, a drain waits 15 s or more for a machine to take its result. A creation waits for that node, and the scenario's time runs out. |
 | 513206, 523684, 531087, 532024, 534821, 535271, 566632, 578820, 582141 | Play resumes late. Not analysed. |

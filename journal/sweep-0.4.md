@@ -24,7 +24,7 @@ These failures were marked as known issues. A seed can have several.
 | `PlayResumesIfThePrimaryReturnsDuringAStoreOutage` | 2 |
 | `NodeThatSawNoRevisionAfterTheBackupDoesNotDenyAResult` | 1 |
 
-An earlier run of seeds 100001 to 112000 found [one more bug](bug-large-response-loss.md), which is fixed.
+An earlier run of seeds 100001 to 112000 found [one more bug](bugs/large-response-loss.md), which is fixed.
 
 ## Seeds 300001 to 335000
 
@@ -34,14 +34,14 @@ These are the causes of 14 failures among seeds 300001 to 335000, from traces at
 | --- | --- | --- | --- |
 | 306071 | Play resumes late. | A takeover from a paused primary had begun when an etcd alarm started. Both nodes then lost etcd for 11.5 s. | Known: `StoreOutageKnownIssueTest` |
 | 329308 | Play resumes late. | Two machines were left, and the primary's could send 20 kbit/s. | Known: `SlowMachineKnownIssueTest.PlayResumesIfAPrimaryIsThrottledAndTwoMachinesAreLeft` |
-| 310439, 330512 | Play resumes late. | A takeover had to seed its new standby across a throttled link. | [New known issue](bug-throttled-last-peer.md) |
-| 307430 | Fewer than 20 snapshots | A healthy primary handed over to its throttled standby while the third machine was cut off. | [New known issue](bug-throttled-last-peer.md) |
+| 310439, 330512 | Play resumes late. | A takeover had to seed its new standby across a throttled link. | [New known issue](bugs/throttled-last-peer.md) |
+| 307430 | Fewer than 20 snapshots | A healthy primary handed over to its throttled standby while the third machine was cut off. | [New known issue](bugs/throttled-last-peer.md) |
 | 311956, 326392 | Fewer than 20 snapshots | A worker needed 30 ms more for each tick of its only primary, and the standby's worker had players of its own. | Known: `SlowCpuKnownIssueTest` |
-| 304009, 310417 | Fewer than 20 snapshots | Planned snapshots were superseded while they waited for a slow, lossy link to the only standby. | [New known issue](bug-late-replication-at-full-rate.md) |
-| 309040, 331290 | Fewer than 20 snapshots | A gap under a downlink cap was forgotten when the rate limit fell to 20. | [Fixed](bug-gap-before-minimum-rate.md) |
+| 304009, 310417 | Fewer than 20 snapshots | Planned snapshots were superseded while they waited for a slow, lossy link to the only standby. | [New known issue](bugs/late-replication-at-full-rate.md) |
+| 309040, 331290 | Fewer than 20 snapshots | A gap under a downlink cap was forgotten when the rate limit fell to 20. | [Fixed](bugs/gap-before-minimum-rate.md) |
 | 303816, 304821, 313968 | A refusal above 20 snapshots per second | The worker lowered its limit to 20 at the moment of the refusal. Some sessions then compensated a skipped snapshot. Exactly half of the clients measured the minimum rate within 100 ms, and the check needs a majority. | Known: `OverloadKnownIssueTest.NoJoinIsRefusedAboveTheMinimumRate` |
 
-Seeds 4, 67, 235 and 238 of `open-faults/end_after_restore.toml` show [two more known issues](bug-stale-write-after-restore.md).
+Seeds 4, 67, 235 and 238 of `open-faults/end_after_restore.toml` show [two more known issues](bugs/stale-write-after-restore.md).
 
 ## Seeds 400001 to 406500
 

@@ -10,16 +10,16 @@ whose original forms were then run. No file in
 
 | Test or fixture | Change | Verdict |
 | --- | --- | --- |
-| `GameLoadTest.BurstOnAFreshClusterWaitsForTheFirstLoads`, `BurstOfAKnownLevelTakesFourLoadTimes` | The limits rose from three and two load times to four. | **Weakened.** The old limits were right. The rise is a cost of [loading on the primary first](bug-load-crash-spreads.md). It is not repaired, so `CreationTimeKnownIssueTest` has both old limits as expected failures. `kMaxCreationTime` is 5 minutes, and such a burst succeeds with loads of 59 s (`BurstOfTheLongestLoadsSucceeds`). |
+| `GameLoadTest.BurstOnAFreshClusterWaitsForTheFirstLoads`, `BurstOfAKnownLevelTakesFourLoadTimes` | The limits rose from three and two load times to four. | **Weakened.** The old limits were right. The rise is a cost of [loading on the primary first](bugs/load-crash-spreads.md). It is not repaired, so `CreationTimeKnownIssueTest` has both old limits as expected failures. `kMaxCreationTime` is 5 minutes, and such a burst succeeds with loads of 59 s (`BurstOfTheLongestLoadsSucceeds`). |
 | `ExpiredRecordTest.HolderThatReturnsAfterTheRetentionDeletesItsCopy` | It lost the assertion that the expiry leaves no tombstone. | Weakened at first, and as strict again: the assertion is restored. |
 | `SeatTest.ClientThatMissedItsEndLearnsTheReasonAfterItsSeatIsReused` | Its `kKicked` case runs without events. | Rightly replaced for `kKicked`, which a client that lacks events must not get; `SessionEndTest` has that case. The `kReplaced` case was weakened in the same way at first, and has its events again. |
 | `GameLoadTest.CreationSurvivesTheLossOfEachLoadingNode` | The limit rose from one load time to two, and the kill no longer meets a loading standby. | A looser limit in a fault test, accepted as the recorded cost of that fix. The old limit required parallel loads, which let one creation crash three nodes. The unchanged `CreationOfANewLevelSurvivesTheLossOfEachLoadingNode` kills in both phases, with this limit. |
 | `GameLoadTest.StandbysLoadConcurrentlyAfterThePrimaryWhileAnotherMatchPlays`, `RepeatedRequestsWaitForOneLoad` | A creation takes one more load time. | Rightly replaced, for the same reason. The margins are unchanged. |
 | `CreationTest.FullWorkersRefuseTheMatchAndItsFirstStandbyIsRemoved` | The workers become full once the first standby is placed. | As strict. That placement now follows the primary's load, and the assertions are unchanged. |
-| `StateFramesTest.FormerPrimaryLeadsAgainOnlyWithANewInstance` | It expects a takeover within 400 ms instead of none for 800 ms. | Rightly replaced. The wait was [the bug](bug-standby-cannot-take-over.md). The self-checking game still fails the test if a used instance is restored. |
-| `FailoverTest.JoinThatWaitsAtAStandbyTakesOneRoundTripAfterThePromotion` | The client stays, and its join may take a round trip and a tick. | Rightly replaced. It required [a seat for a client that had gone](bug-seat-of-absent-player.md). |
+| `StateFramesTest.FormerPrimaryLeadsAgainOnlyWithANewInstance` | It expects a takeover within 400 ms instead of none for 800 ms. | Rightly replaced. The wait was [the bug](bugs/standby-cannot-take-over.md). The self-checking game still fails the test if a used instance is restored. |
+| `FailoverTest.JoinThatWaitsAtAStandbyTakesOneRoundTripAfterThePromotion` | The client stays, and its join may take a round trip and a tick. | Rightly replaced. It required [a seat for a client that had gone](bugs/seat-of-absent-player.md). |
 | `MatchTest.UsedTokenIsEvictedOnlyLongAfterItsExpiry` | It presents 1,200 tokens instead of 200. | As strict. Eviction now starts at 1,024 records. It also checks the latest evicted expiry. |
-| `EtcdGrpcTest.UnexpectedReplyIsAnErrorAndNeverAMissingKey` | One complete message without trailers is accepted. | Rightly replaced. It required [a valid reply to be discarded](bug-grpc-trailers.md). Five other bodies must fail. |
+| `EtcdGrpcTest.UnexpectedReplyIsAnErrorAndNeverAMissingKey` | One complete message without trailers is accepted. | Rightly replaced. It required [a valid reply to be discarded](bugs/grpc-trailers.md). Five other bodies must fail. |
 | `PartialCopyTest.CopyOfAnEarlierMatchWithTheSameIdIsNotMerged` | It compares the whole summary, and expects both files. | Stricter. |
 | `ExpiredRecordTest.LedgerEntryDoesNotApplyToALaterMatchWithTheSameId`, and its fixture | It looks for a ledger entry instead of a tombstone. The earlier release's record has no incarnation. | As strict. That record still leaves a tombstone, so the test covers both. |
 | `LostRecordTest.MatchWhoseIdIsTakenAgainLeavesItsEventsOnDisk` | The other match has another incarnation. | As strict. Otherwise it would be the same match. |
@@ -73,7 +73,7 @@ unchanged. No limit, seed count or waiver is weaker than before.
 
 | Commit | Change to an existing test or check | Verdict |
 | --- | --- | --- |
-| a9aa0aa | `EntriesOfEarlierRunsAreKeptForADay` appends in every hour, instead of skipping from hour 1 to hour 25. | Rightly replaced. The skip cannot be told from [a step of the clock](bug-acknowledgement-log-clock.md), and both sides of the boundary are still asserted. It left no test that a quiet node deletes its files, so `LogWithOneEntryPerDayStaysBounded` was added. |
+| a9aa0aa | `EntriesOfEarlierRunsAreKeptForADay` appends in every hour, instead of skipping from hour 1 to hour 25. | Rightly replaced. The skip cannot be told from [a step of the clock](bugs/acknowledgement-log-clock.md), and both sides of the boundary are still asserted. It left no test that a quiet node deletes its files, so `LogWithOneEntryPerDayStaysBounded` was added. |
 | 4bc364e | `RateReturnsWithinASecondOfARefusal` checks the node that the error names, instead of node 0. | As strict. The refusing node must be at 20 snapshots per second, and all nodes must recover in 1 s. |
 | 4bc364e | `MatchOutlivesTheLossOfTheStoresRevisions` starts at a higher revision, and had five nodes instead of six. | The higher revision is right: the bug is open, and the assertion is unchanged. The smaller cluster had no stated reason, and has six nodes again. |
 | 4bc364e | Two expected failures are normal tests in `UnnoticedRestoreTest`. One starts after 5 s instead of 1 s. | Stricter. A new node denies no match in its first 3 s, which could have hidden the bug. |

@@ -1,0 +1,221 @@
+# Bugs
+
+- [The API served a deposed primary's result, and stale holders unlisted complete copies](deposed-result.md)
+- [A zone that is cut off unlisted the healthy copies of results](partition-unlists-holders.md)
+- [`missing_nodes` names a running node that lost its seed (open)](missing-node-without-seed.md)
+- [Nodes deleted results that nobody had acknowledged](deletion-by-inference.md)
+- [After etcd lost keys, a result was `not_found` and its id could be taken](uncertain-not-found.md)
+- [Running nodes did not notice a restore of etcd](unnoticed-restore.md)
+- [A node that missed a restore of etcd denied a match and gave its id away](missed-restore.md)
+- [Under a saturated etcd, repeated creations replaced running matches](late-record-restoration.md)
+- [After a restore of etcd, a node reported its own address as a duplicate name](false-duplicate-name.md)
+- [A copy that could not be orphaned kept an expired id taken](failed-orphaning.md)
+- [Late replication took clients below 20 snapshots per second](superseded-snapshots.md)
+- [A result could not be copied across a lossy network](large-response-loss.md)
+- [A match waits for etcd although its primary is back](takeover-waits-for-etcd.md)
+- [The scenario checks waived too much](checker-waivers.md)
+- [An acknowledgement deleted a copy that the backend had not read](unread-copy-deleted.md)
+- [The free top of a thread's heap stayed resident](heap-top-not-returned.md)
+- [A lost standby justified the deletion of a copy](lost-standby-confirms-deletion.md)
+- [A match that ended during a restore of etcd had no readable result](end-without-last-tick.md)
+- [An ended match had no readable result after takeovers at its last tick](unrecognised-last-frame.md)
+- [A match became `ended` after a standby had aborted it](abort-became-end.md)
+- [An ended match stayed `aborted` after a restore of etcd](end-stayed-aborted.md)
+- [A deposed primary reported the abort of an ended match](deposed-primary-reports-abort.md)
+- [Holders left a record from a backup as it was](outdated-record.md)
+- [A replaced primary resumed its match after a restore of etcd](fork-after-restore.md)
+- [A restore of etcd undid acknowledgements](lost-acknowledgement.md)
+- [Three gaps in the repetition of lost acknowledgements](acknowledgement-not-repeated.md)
+- [A restore of etcd undid acknowledgements whose records had expired](expired-acknowledgement-not-repeated.md)
+- [An acknowledgement at a node of 0.3.0 was not logged](acknowledgement-at-older-node.md)
+- [A key rotation disabled the repetition of lost acknowledgements](rotation-disables-repetition.md)
+- [A restore of etcd frees the id of an acknowledged match (open)](restore-frees-acknowledged-id.md)
+- [Results from the time on an empty etcd are not served after a restore (open)](result-of-interim-store.md)
+- [An old backup orphaned a later match with the same id](old-backup-orphans-later-match.md)
+- [A match with one standby did not end while a disk hung](end-with-stalled-disk.md)
+- [A costly match was handed to healthy workers](costly-match-spreads.md)
+- [A standby reported an abort while the primary was still delivering saved events](abort-cuts-off-events.md)
+- [A client misses the last saved events if the primary fails just after an exception (open)](abort-without-last-saved-events.md)
+- [`match export` and `replay` mixed two matches with one id](export-of-reused-id.md)
+- [Bugs in results that stay open](../open-result-limits.md)
+- [Review of the tests that changed for 0.4](../test-review-0.4.md)
+- [A new primary acknowledged inputs that it never got](false-input-acknowledgement.md)
+- [A client was told `kMatchEnded` or `kKicked` without its last events](reason-without-last-events.md)
+- [Clients were dropped as too far behind when a stalled disk recovered](backlog-of-unsaved-events.md)
+- [A client that held events for their view lost the last ones](held-events-deadlock.md)
+- [A used token was accepted again after a step of the wall clock](used-token-after-clock-step.md)
+- [A player who was kicked at the join was told `kTokenAlreadyUsed`](end-before-admission.md)
+- [A failover freed the seat of a dropped client](seat-lost-after-drop.md)
+- [Two cut-off machines aborted every healthy match](minority-aborts.md)
+- [SIGHUP and SIGTERM killed a node whose program had a thread](signals-with-own-thread.md)
+- [AF_XDP aborted the node on Linux 6.1](xdp-send-ring.md)
+- [With AF_XDP in a time namespace, clients got two views per second](xdp-time-namespace.md)
+- [A node aborted when it could not start a thread](thread-start.md)
+- [A long error message of the game aborted the node](long-game-error.md)
+- [Live objects were reported as despawned after a join](false-despawn.md)
+- [A despawned id named a new object](object-id-wrap.md)
+- [A predicted spawn was confirmed with an older object](spawn-key-wrap.md)
+- [Rewind differed from what the client drew](rewind-mismatch.md)
+- [Assigning a World made the standbys diverge](world-assignment.md)
+- [The API hung with 128 connections, and senders without a credential could occupy it](api-event-loop.md)
+- [Refused requests took effect, and nodes failed to answer for a match](request-answers.md)
+- [A replica that was cut off issued tokens after the end](token-after-end.md)
+- [A standby issued a token for an ended match when its partition healed](token-after-healed-partition.md)
+- [A failed drain ended the JSON log with a plain line](plain-line-after-failed-drain.md)
+- [A drain without etcd caused repeated and needless takeovers](drain-takeover-loop.md)
+- [A former primary took its match back after a handover](lost-handover-notice.md)
+- [A throttled primary filled its link with a seed during its standby's takeover](yielding-primary-seeds-spare.md)
+- [A healthy primary waited for the takeover of its throttled standby](primary-yields-to-throttled-standby.md)
+- [A primary that was cut off reported `running` after the end](running-after-end.md)
+- [A deposed primary answered as if its ended match were running](deposed-primary-answers.md)
+- [A node without a link to the primary answered 503 for a healthy match](cut-link-requests.md)
+- [A primary that resumed from a pause listed a spare that was gone](spare-listed-after-pause.md)
+- [Replicas shared a zone for 30 s after another had returned](late-zone-repair.md)
+- [A node that reached only etcd deleted registrations and delayed aborts forever](isolated-node.md)
+- [A primary without etcd kept its match through drains](drain-with-primary-without-etcd.md)
+- [A match stayed paused although a draining node had room](draining-node-refuses-standby.md)
+- [`%2F` in a match id selected another operation](encoded-slash.md)
+- [Alerts missed the events of a node's first seconds](alerts-after-outage.md)
+- [One silent connection to etcd blocked failovers for good](silent-etcd-connection.md)
+- [One endpoint of another etcd cluster aborted healthy matches](foreign-etcd-endpoint.md)
+- [Answers of a healthy etcd were discarded on https endpoints](grpc-trailers.md)
+- [A failed reload changed the keys, and looked like a success](partial-reload.md)
+- [A drain ended with status 142 if nothing read the log](blocked-log-at-exit.md)
+- [`doctor` passed with files that the node could not read](doctor-as-root.md)
+- [Open: a burst of creations delays running matches](creation-burst.md)
+- [Floods without a credential](floods.md)
+- [A client froze after a change of its address or IP family](client-frozen-after-path-change.md)
+- [A player who had left, or was refused, kept a seat](seat-of-absent-player.md)
+- [Spectators could not send commands](spectator-command.md)
+- [A sender without a token delayed every join of a worker](connect-limit-without-token.md)
+- [One crashed or quiet client made every seed large](idle-client-in-seed.md)
+- [A kicked client with every event got `kTooFarBehind`](kick-after-dropped-events.md)
+- [An idle cluster refused every match](idle-refusal.md)
+- [Empty seats kept an expired snapshot cost](expired-cost-of-empty-seats.md)
+- [Workers admitted too many matches after restarts](admission-after-restart.md)
+- [Empty seats lowered the snapshot rate](empty-seats.md)
+- [Spectators took the capacity of a new match's players](spectators-in-empty-seats.md)
+- [Snapshots revealed that a hidden player was near](hidden-avatar-anchor.md)
+- [A wrapped field left its range between two inputs](wrap-between-inputs.md)
+- [A predicted spawn stood still](replaced-predicted-spawn.md)
+- [No scenario reached the wrap of a counter](sweep-counter-wrap.md)
+- [A deposed primary released the events of its own fork](deposed-primary-releases-fork.md)
+- [The API served the events of tick 0 before any disk had them](start-events-before-fsync.md)
+- [A takeover listed two standbys on one machine](two-replicas-on-one-machine.md)
+- [A diverged primary aborted its node when it seeded a spare](diverged-primary-seeds-spare.md)
+- [One match crashed node after node](load-crash-spreads.md)
+- [A large state or a slow restore kept a match from getting a standby](spare-dropped-for-lag.md)
+- [Listed standbys could not take over, and no metric said so](standby-cannot-take-over.md)
+- [Healthy matches froze under etcd's NOSPACE alarm](etcd-alarm-freezes-matches.md)
+- [No match failed over for up to 5 s after an etcd alarm](failover-after-alarm.md)
+- [Healthy matches froze in the first seconds of an etcd alarm](start-of-alarm-freezes-matches.md)
+- [A match never ended if only its primary had lost etcd](end-without-etcd-link.md)
+- [Failures that a match still does not survive in time](limits-of-failover.md)
+- [What the fixes cost on the tick path and in a failover](../cost-of-fixes-0.4.md)
+- [A primary that received nothing replaced its healthy standbys](deaf-primary-replaces-standbys.md)
+- [A primary that could neither serve nor hand over kept its match](useless-primary-with-heartbeats.md)
+- [A slow or throttled primary kept its match](slow-primary.md)
+- [A standby without the last frames left its clients to time out](end-at-lagging-standby.md)
+- [A client with a large world capacity discarded views that it needed](too-few-retained-views.md)
+- [A pause between `receive` and `send` timed out a client](timeout-after-pause.md)
+- [A player who quit and returned at once was refused](return-in-tick-of-quit.md)
+- [After a pause of the match, nothing was interpolated for 100 views](clock-after-moved-schedule.md)
+- [The downlink cap was exceeded after the last tick](cap-after-last-tick.md)
+- [A node kept saving events into a segment that had lost its earlier records](overwritten-segment.md)
+- [A truncated segment needed a restart of the node](restart-after-truncation.md)
+- [Damage at the end of a segment was taken for a torn tail](unreported-segment-damage.md)
+- [A truncation of a stopped node's last records was not reported](truncation-after-stop.md)
+- [A damaged frame made a node offer an acknowledged result again](close-record-after-gap.md)
+- [An unreadable or truncated archive file counted as a copy](damaged-copy-counted.md)
+- [A corrupt archive file outlived its acknowledgement](corrupt-file-after-acknowledgement.md)
+- [One unreadable segment hid all results of a node, and disabled its quota](unreadable-segment.md)
+- [A lost scratch file made saved events 404, and kept a log open for ever](scratch-file-restoration.md)
+- [A corrupt `origins.two` was replaced silently](corrupt-origins.md)
+- [The checks of free space missed inodes and a separate journal volume](disk-space-checks.md)
+- [Standbys of a match with many events did not trim their logs](standby-trim.md)
+- [`match export` failed when a running node deleted a segment](export-during-trim.md)
+- [`doctor` accepted an expired certificate](doctor-expired-certificate.md)
+- [Listings and large checkpoints made healthy primaries fail over](requests-delay-ticks.md)
+- [A drain or cordon ignored its request's fields](drain-ignores-body.md)
+- [A rollout left results on no running node](abandoned-results.md)
+- [A drain counted damaged archive files as copies](drain-counts-damaged-copy.md)
+- [The error for a match of 0.2.0 did not name the cause](unexplained-old-match.md)
+- [A restored record refused a repeated creation that omitted a default](unrecorded-defaults.md)
+- [A standalone node served no result after a restart on a full disk](standalone-full-disk.md)
+- [After a restore of etcd, an acknowledgement deleted a more complete copy unread](unread-copy-after-restore.md)
+- [An aborted result was unreadable during an etcd alarm](result-unreadable-during-alarm.md)
+- [One wrong clock still freed match ids early](unconfirmed-acknowledgement-time.md)
+- [Retransmissions of a result's chunks filled a slow link](chunk-retransmissions-fill-link.md)
+- [A repeated fetch request started a second transfer](repeated-fetch-request.md)
+- [A drain ended during a long transfer](long-transfer-ends-drain.md)
+- [The drain's timeout ended a transfer that was progressing](drain-timeout-ends-transfer.md)
+- [A drain waited without limit for a busy target](drain-waits-for-stalled-target.md)
+- [The rebuild of a corrupt file offered an acknowledged result again](rebuild-offers-acknowledged.md)
+- [An acknowledgement deleted a result of which only the events were read](unread-result-deleted.md)
+- [Three results that are still denied or unavailable](open-older-release-results.md)
+- [An old backup hid the result of a match that had moved](old-backup-hides-moved-match.md)
+- [A standalone node denied a result that it had lost](standalone-denies-lost-result.md)
+- [A standalone node that restarted on a full disk could not complete an acknowledgement](standalone-full-disk-acknowledgement.md)
+- [After a restore during an upgrade, matches of 0.3.0 were denied](mixed-release-restore.md)
+- [Reads of a corrupt result blocked all other results](corrupt-result-blocks-reads.md)
+- [A damaged close record undid a standalone acknowledgement](damaged-close-record.md)
+- [The tools dropped the intact pages of a damaged archive file](tools-skip-damaged-archive.md)
+- [A cordoned node refused requests and took new matches, and a drain waited for a level load](cordon-and-drain.md)
+- [Large fleets found no standby or no room beside idle machines](stale-worker-sample.md)
+- [Replicas shared a zone although another was available](shared-zone.md)
+- [A node that moved to another machine left its keys in etcd](machine-keys.md)
+- [A partial copy became an orphaned file without a log line](silent-orphan.md)
+- [An installation with a relative prefix failed](relative-install-prefix.md)
+- [Two fixes slowed the failovers of a lost zone](zone-loss-store-load.md)
+- [A scenario could state one bound twice](duplicate-scenario-bound.md)
+- [One wrong clock freed the ids of acknowledged matches](clock-frees-match-ids.md)
+- [A backup of etcd from 0.2.0 hid every later result](backup-without-identity.md)
+- [A corrupt only copy was denied, and a full disk hid intact results](corrupt-only-copy.md)
+- [The upgrade steps made matches and results unreachable](upgrade-steps.md)
+- [Open: the quota is exceeded](open-storage.md)
+- [A predicted spawn was confirmed with another player's object](spawn-key-after-owner-change.md)
+- [A predicted spawn was confirmed with an object of the seat's previous holder](spawn-key-of-previous-seat-holder.md)
+- [`disconnect` left the seat taken after a change of the client's address](lost-disconnect.md)
+- [A game that called `exit` ended every node in turn](exit-in-game-code.md)
+- [Two creations of one match id blocked each other for minutes](creation-livelock.md)
+- [Several players whose inputs crashed the game ended most nodes](crashing-players.md)
+- [A level load that got its process killed ended every node](killed-level-load.md)
+- [A failover restarted the timeout of a client's event backlog](backlog-timeout-after-failover.md)
+- [`match export` printed a creation that had lost its id](export-of-lost-creation.md)
+- [A step of the wall clock deleted the log of acknowledgements](acknowledgement-log-clock.md)
+- [A stale copy hid the complete copies of a match that had moved](stale-copy-hides-moved-match.md)
+- [A resimulated input saw its player's projectile standing still](resimulated-spawn-motion.md)
+- [The drawn time left its speed limits](drawn-time-speed.md)
+- [A replaced client was told that it had been kicked](kick-in-tick-of-rejoin.md)
+- [A drain with a corrupt copy left a result on one machine](drain-with-corrupt-copy.md)
+- [An interrupted creation left an orphaned file and a false alert](interrupted-creation-orphan.md)
+- [A match vanished if its node stopped right after the creation](stop-before-first-tick.md)
+- [The last page of an aborted match ended before the result's last tick](short-last-page.md)
+- [Pages of events were short after timeouts](short-pages-after-timeouts.md)
+- [Requests that need two round trips always timed out between distant machines](query-timeout-with-distant-replicas.md)
+- [A refused removal of a standby froze a match for the rest of an alarm](standby-removal-during-alarm.md)
+- [The polls of new workers delayed a fleet's first failovers](new-fleet-polls.md)
+- [A full event queue returned events before their view](events-before-their-view.md)
+- [An input that got its process killed ended every node](killed-primary.md)
+- [The upgrade test failed one day after its fixture was written](upgrade-test-depends-on-date.md)
+- [A throttled uplink ended a session with `kProtocolError`](input-gap-reason.md)
+- [The client did not wrap the fields of a predicted spawn](wrapped-field-of-spawn.md)
+- [A game that cached its initial world could not create a second match](cached-initial-world.md)
+- [The last events of a match waited for etcd](last-events-wait-for-store.md)
+- [A stale copy was served while the complete ones were on nodes that the backup lacks](stale-member-hides-later-copies.md)
+- [A match stayed `running` after its clients were told of the abort](running-after-restore.md)
+- [`missing_nodes` named a running node after a restore](former-member-stays-missing.md)
+- [A corrupt file reserved the id of an expired match](corrupt-file-reserves-id.md)
+- [A gap in the snapshots was forgotten when the rate limit fell to 20](gap-before-minimum-rate.md)
+- [Obsolete writes can commit after a restore of etcd](stale-write-after-restore.md)
+- [A match depends on its last other machine even if that is throttled](throttled-last-peer.md)
+- [Late replication took clients of an unloaded worker below 20 snapshots per second](late-replication-at-full-rate.md)
+- [A client whose clock ran 2.5% fast stopped interpolating](client-clock-rate.md)
+- [An event that was lost in an outage waited for the next tick](event-after-outage.md)
+- [A destroyed `UdpClient` kept its seat after one burst of loss](closing-in-an-outage.md)
+- [Open: views stall on a lossy link that barely carries the world's changes](marginal-link.md)
+- [A partitioned zone that reached etcd took matches from healthy replicas](partitioned-zone-with-etcd.md)
+- [Some nodes did not ask the workers from before a loss of keys](forgotten-retained-workers.md)
+- [A drain never ended while its target kept restarting](drain-with-restarting-target.md)
+- [A delayed write of the store's identity makes results `not_found` (open)](delayed-identity-write.md)
+- [Three sweep seeds with wrong answers from known issues (open)](late-sweep-wrong-answers.md)
