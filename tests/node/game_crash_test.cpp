@@ -1,5 +1,6 @@
 // A game that crashes its process in create_match or restore.
 #include "node/cluster_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -37,7 +38,9 @@ TEST_F(GameCrashTest, LevelThatStartsToCrashCostsNoNodeAndTheMatchPlaysOn) {
   cluster->find_node(match.standbys[0].worker.node).kill();
   cluster->run_for(40s);
   EXPECT_EQ(count_stopped_nodes(), 1);
-  EXPECT_GT(count_events(NodeEventKind::kGameCrashed), 0);
+  // Each of the five machines without a replica is tried every 20 s.
+  EXPECT_THAT(count_events(NodeEventKind::kGameCrashed),
+              testing::AllOf(testing::Gt(0), testing::Le(5 * 3)));
   EXPECT_EQ(get_summary().phase, MatchPhase::kRunning);
   EXPECT_EQ(get_summary().standbys.size(), 1U);
 }
@@ -135,7 +138,7 @@ TEST_F(GameCrashTest, CreationWhoseSlowLoadsCrashCostsNoNode) {
   cluster->submit_request(0, CreateMatchRequest{make_test_spec("m")},
                           [&](const ControlResponse& response) { status = response.status; });
   cluster->run_for(60s);
-  EXPECT_FALSE(status.is_ok());
+  EXPECT_THAT(status.get_message(), testing::HasSubstr("the game failed to load on node"));
   EXPECT_GT(count_events(NodeEventKind::kGameCrashed), 0);
   EXPECT_EQ(count_stopped_nodes(), 0);
 }
@@ -171,6 +174,28 @@ TEST_F(GameCrashTest, CrashOfACreationIsReportedByANodeThatKeepsRunning) {
   cluster->run_for(1s);
   EXPECT_TRUE(std::ranges::any_of(
       reporting_nodes, [&](int node_index) { return cluster->get_node(node_index).is_running(); }));
+}
+
+using FailedLoadKnownIssueTest = GameCrashTest;
+
+TEST_F(FailedLoadKnownIssueTest, MatchWhoseLastStandbyFindsNoSpareResumesOrIsAborted) {
+  const MatchSummary match = create_match("m");
+  set_all_conditions({.crashes_game_load = true});
+  cluster->find_node(match.standbys[0].worker.node).kill();
+  cluster->run_for(2s);
+  cluster->find_node(match.primary.worker.node).kill();
+  cluster->run_for(12s);
+  const MatchSummary summary = get_summary();
+  expect_known_failure(
+      [&] { EXPECT_TRUE(summary.term > match.term || summary.phase == MatchPhase::kAborted); });
+}
+
+// The injected error has the code kNotFound.
+TEST_F(FailedLoadKnownIssueTest, CreationErrorDoesNotNameTheStore) {
+  set_all_conditions({.fails_game_load = true});
+  const std::string message = get_error(CreateMatchRequest{make_test_spec("m")}).get_message();
+  ASSERT_THAT(message, testing::HasSubstr("the game failed to load on node"));
+  expect_known_failure([&] { EXPECT_THAT(message, testing::Not(testing::HasSubstr("store"))); });
 }
 
 }  // namespace

@@ -119,6 +119,29 @@ TEST_P(GameProcessTest, CrashHandsOverAndKeepsEveryReplica) {
   expect_healthy_match();
 }
 
+TEST_P(GameProcessTest, CrashEvictsItsPlayerOnceIfEitherStandbyIsKilledOrUnreachable) {
+  for (const bool kills_standby : {false, true}) {
+    for (const std::size_t standby_index : {0, 1}) {
+      SCOPED_TRACE(fmt::format("kills_standby {}, standby_index {}", kills_standby, standby_index));
+      players.clear();
+      events.clear();
+      start_playing();
+      const MatchConfig config = get_config();
+      SimulatedNode& standby = get_node(config.standbys.at(standby_index));
+      ASSERT_TRUE(
+          get_client(0).submit_command(to_byte_span(kCrashCommand), cluster->get_time()).is_ok());
+      kills_standby ? standby.kill() : get_node(config.primary).block_output_to(standby);
+      cluster->run_for(250ms);
+      const Tick tick = get_client(1).get_view().get_tick();
+      EXPECT_TRUE(
+          cluster->run_until([&] { return get_client(1).get_view().get_tick() > tick; }, 250ms));
+      cluster->run_for(1s);
+      EXPECT_EQ(get_client(0).get_disconnect_reason(), DisconnectReason::kCrashedGame);
+      EXPECT_EQ(count_events(NodeEventKind::kGameCrashed), 1);
+    }
+  }
+}
+
 TEST_P(GameProcessTest, EndlessLoopDelaysNoOtherMatchByMoreThanATick) {
   start_playing();
   int number = 0;

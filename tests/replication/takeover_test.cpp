@@ -181,6 +181,19 @@ TEST(TakeoverTest, CrashOfTheGameHandsOverWithoutATimeoutAndReachesEverySuccesso
   EXPECT_EQ(read_game_crashes(match.get_primary().replica.get_config()), crashes);
 }
 
+TEST(TakeoverTest, CrashOfTheGameReachesASpareThatDoesNotKnowThatItIsListed) {
+  RunningMatch match({.standby_count = 1});
+  const ReplicaId old_standby = match.config.standbys[0].id;
+  match.kill_machine(match.get_standby_machine(0));
+  ASSERT_TRUE(match.run_until([&] { return match.config.standbys[0].id != old_standby; }, 1s));
+  ASSERT_NE(match.get_standby(0).replica.get_config().standbys, match.config.standbys);
+  Replica& primary = match.get_primary().replica;
+  const std::vector<GameCrash> crashes{{primary.get_last_tick(), 7}};
+  primary.request_crash_handover(crashes, match.now);
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged)) << match.describe_state();
+  EXPECT_EQ(read_game_crashes(match.get_primary().replica.get_config()), crashes);
+}
+
 TEST(TakeoverTest, PrimaryRunsNoTickWhileItsStandbysAreSealed) {
   RunningMatch match;
   const Replica& primary = match.get_primary().replica;

@@ -80,6 +80,13 @@ TEST_F(SweepFindingTest, StaleDiskDoesNotAbortAMatchThatHasContinued) {
   expect_no_failure(12);
 }
 
+// The disk of the second primary may go back to the first record, whose other voter has stopped.
+TEST_F(SweepFindingTest, StaleDiskOfTheSecondPrimaryChangesNoOutcome) {
+  scenario.faults = {{.at_s = 1, .action = kKill, .duration_s = 0.1},
+                     {.at_s = 1.5, .action = kKillStale, .duration_s = 0.1}};
+  expect_no_failure(10);
+}
+
 TEST_F(SweepFindingTest, NodeWithAnEmptyDiskTakesAStandbyDuringAStoreOutage) {
   scenario.faults = {{.at_s = 0, .action = kPause, .targets = {kStoreAll}},
                      {.at_s = 0.1, .action = kKillWipe, .targets = {kStandby}, .duration_s = 0.2}};
