@@ -130,6 +130,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A second check of the promises](promise-check.md)
 - [Packaging and the C API](packaging.md)
 - [A third game, from the installed package](new-user-trial.md)
+- [A C# game, from the installed package](csharp-user-trial.md)
 - [The release review](release-review.md)
 - [Judging by what clients get](stricter-scenario-checks.md)
 - [The independent check of the promises for 0.3](promise-check-0.3.md)
