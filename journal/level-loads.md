@@ -70,3 +70,24 @@ progressing, and start them again.
 15% of the sweep's scenarios have a load of up to 10 s. The check excuses a stall of that length only for a match that was down to one replica.
 In 20,000 seeds from 100,000 there was no violation, and one liveness miss. In seed 112673 a drain and a 7 s load delayed a
 creation until 170 ms before the run's last deadline, which left its player no time to join.
+
+## A share instead of the idle priority
+
+`SCHED_IDLE` has the weight 3, against 1,024 for a normal thread. With four busy loops on its four cores, a sanitized cluster
+loaded no match in 30 s. A late tick had the same priority, so a saturated core could turn a tick of 25 ms into a timeout.
+
+A stand-in program, real, one run of 150 ticks per row on one core (Linux 7.3), beside builds at nice 19. One thread needs 11.7 ms
+of every 16.7 ms, or all of it in the last column; the loads are endless loops.
+
+| Priority of the loads | Loads | Tick delay p50, max, ms | Share of one load on a saturated core |
+| --- | --- | --- | --- |
+| Normal | 1 | 519, 1,020 | |
+| `SCHED_IDLE` | 1 | 0.1, 5.3 | 0.2% |
+| | 12 | 0.1, 6.2 | |
+| `SCHED_BATCH`, nice +10 | 1 | 0.1, 6.9 | 9.7% |
+| | 12 | 756, 1,503 | |
+| **The same, then +13, +16 and +19 for later loads** | 12 | 4.2, 9.8 | |
+
+The first guess was one nice value for all loads, but their weights add up. Raising a starved load's priority later would be exact,
+but needs a privilege that a node may lack. So the value is chosen at the start, from the worker's unanswered requests. The cost: a
+late load of a burst stays at 1.4% of a saturated core, and a worker that needs over 90% of its core falls behind during a load.

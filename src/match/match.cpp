@@ -376,6 +376,10 @@ void Match::set_error(Status error) {
 
 bool Match::has_saved_state() const { return error_.is_ok() && parts_->state.has_saved_state; }
 
+std::size_t Match::get_last_saved_size() const {
+  return parts_->state.private_state.get_bytes().size();
+}
+
 void Match::set_saved_state(ByteSpan saved_state) {
   parts_->state.private_state.set_bytes(saved_state);
   parts_->state.has_saved_state = true;

@@ -75,6 +75,8 @@ class Match {
   // True if the match has the output of Game::save for its tick. Without a game, a checkpoint and
   // `save_state_section` require that.
   [[nodiscard]] bool has_saved_state() const;
+  // The size of the latest output of Game::save, which may be of an earlier tick.
+  [[nodiscard]] std::size_t get_last_saved_size() const;
   void set_saved_state(ByteSpan saved_state);
   [[nodiscard]] Bytes save_state_section() const;
   // Takes the relevance rule and the determinism of `setup`, which has no game.

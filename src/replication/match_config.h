@@ -121,7 +121,8 @@ struct MatchConfig : RecordIdentity, ReplicaConfiguration, MatchOutcome {
 // A crash of a primary's game after `tick`, its last complete one.
 struct GameCrash {
   Tick tick = 0;
-  PlayerIndex player = kNoPlayer;  // The frame after `tick` evicts this player.
+  // The frame after `tick` evicts this player. After a crash in a join, it is make_join_crash_key.
+  PlayerIndex player = kNoPlayer;
 
   TICKWIRE_FIELDS(tick, player)
   bool operator==(const GameCrash&) const = default;

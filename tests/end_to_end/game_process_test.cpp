@@ -4,6 +4,7 @@
 #include "runtime/disk/key_directory.h"
 #include "runtime/system/process_usage.h"
 #include "support/cluster_fixture.h"
+#include "transport/admission.h"
 
 namespace tickwire::test {
 namespace {
@@ -104,6 +105,22 @@ TEST_F(GameProcessTest, LoopingGameEndsWithItsKilledNode) {
 
   kill(cluster->get_node_pid(primary), SIGKILL);
   EXPECT_TRUE(wait_until([&] { return std::ranges::none_of(processes, is_running); }));
+}
+
+// A debugger stops the process as SIGSTOP does.
+TEST_F(GameProcessTest, StoppedGameKeepsItsClientsBeyondTheirTimeout) {
+  start_cluster({.node_count = 3, .node_arguments = {"--game-tick-timeout-ms=0"}});
+  const std::size_t primary = get_node_index(create_match(0, "m").primary);
+  const TestPlayer player(issue_token(0, "m", "player"));
+  ASSERT_TRUE(player.wait_for_progress());
+  const pid_t game_pid = list_games(primary).at(0);
+
+  kill(game_pid, SIGSTOP);
+  std::this_thread::sleep_for(kSessionTimeout + 2s);
+  kill(game_pid, SIGCONT);
+  EXPECT_TRUE(player.wait_for_progress());
+  EXPECT_TRUE(is_running(game_pid));
+  EXPECT_EQ(call_api<MatchStatus>(0, GetMatchRequest{"m"}).summary.term, 1U);
 }
 
 TEST_F(GameProcessTest, GameEndsWithItsMatchAndIgnoresTheSignalsOfAServiceManager) {

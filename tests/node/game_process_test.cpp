@@ -1,4 +1,5 @@
 // Game processes that are slow, hang or are killed, in the simulator.
+#include "match/simulation.h"
 #include "node/cluster_fixture.h"
 #include "test_support/fault_commands.h"
 
@@ -7,10 +8,24 @@ namespace {
 
 enum class GameKind : std::uint8_t { kStateFrames, kInputFrames, kLargeSave };
 
-// Saves so much that most input ticks do not save, but fits a state frame.
-class MediumSaveGame : public TestGame {
+constexpr std::string_view kCrashingPlayerId = "crashing";
+
+class JoinCrashGame : public TestGame {
  public:
   using TestGame::TestGame;
+
+  void handle_join(TickContext& context, const JoinInfo& join) override {
+    if (join.player_id == kCrashingPlayerId) {
+      static_cast<Simulation&>(context).get_fault_hook()(GameFault::kCrash);
+    }
+    TestGame::handle_join(context, join);
+  }
+};
+
+// Saves so much that most input ticks do not save, but fits a state frame.
+class MediumSaveGame : public JoinCrashGame {
+ public:
+  using JoinCrashGame::JoinCrashGame;
 
   void save(Bytes& output) const override {
     TestGame::save(output);
@@ -37,7 +52,8 @@ class RotatingRule final : public RelevanceRule {
 class GameProcessTest : public ClusterTest, public testing::WithParamInterface<GameKind> {
  protected:
   void start_playing(const SimulatedClusterOptions& options = {.cluster = {.node_count = 4}}) {
-    game.create_match = [create_setup = game.create_match](const MatchInfo& info) {
+    game.create_match = [create_setup =
+                             make_test_game<JoinCrashGame>().create_match](const MatchInfo& info) {
       Result<MatchSetup> setup = create_setup(info);
       setup->is_deterministic = GetParam() != GameKind::kStateFrames;
       setup->relevance = std::make_shared<RotatingRule>();
@@ -238,20 +254,55 @@ TEST_P(GameProcessTest, CustomRuleNeedsNoSnapshotWithoutABaselineAfterAFailover)
   EXPECT_EQ(stats.empty_baseline_count, 0U);
 }
 
-TEST_P(GameProcessTest, StandaloneNodeRestartsTheGameIfItHasTheSavedState) {
+TEST_P(GameProcessTest, StandaloneNodeRestartsTheGame) {
   start_playing({.cluster = {.node_count = 1}, .is_standalone = true});
   send_command(0, kCrashCommand);
-  if (GetParam() == GameKind::kLargeSave) {
-    cluster->run_for(1s);
-    EXPECT_EQ(get_client(1).get_disconnect_reason(), DisconnectReason::kMatchAborted);
-    EXPECT_EQ(get_config().abort_cause, AbortCause::kGameCrash);
-    return;
-  }
   EXPECT_LT(measure_view_gap(1, 2s), 50ms);
   EXPECT_EQ(get_client(0).get_disconnect_reason(), DisconnectReason::kCrashedGame);
   const InputSequence sequence = get_client(1).get_acknowledged_sequence();
   cluster->run_for(1s);
   EXPECT_GT(get_client(1).get_acknowledged_sequence(), sequence + 50);
+}
+
+TEST_P(GameProcessTest, JoinThatCrashesTheGameIsRefusedAndAbortsNoMatch) {
+  start_playing();
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    EXPECT_EQ(join_player("m", std::string(kCrashingPlayerId)).get_disconnect_reason(),
+              DisconnectReason::kCrashedGame);
+  }
+  EXPECT_EQ(count_events(NodeEventKind::kGameCrashed), 1);
+  EXPECT_TRUE(join_player("m", "carol").has_view());
+  EXPECT_LT(measure_view_gap(0, 1s), 50ms);
+  expect_healthy_match();
+}
+
+TEST_P(GameProcessTest, BreakpointKeepsTheClientsAndThePrimary) {
+  start_playing({.cluster = {.node_count = 4}, .game_tick_timeout = 0s});
+  SimulatedNode& primary = get_node(get_config().primary);
+  primary.set_conditions({.game_response_delay = 120s});
+  cluster->run_for(20ms);
+  primary.set_conditions({});
+  const Tick tick = get_client(0).get_view().get_tick();
+  cluster->run_for(119s);
+  EXPECT_LE(get_client(0).get_view().get_tick(), tick + 3);
+
+  cluster->run_for(3s);
+  EXPECT_LT(get_client(0).get_view().get_tick(), tick + 150) << "the match has caught up";
+  const InputSequence sequence = get_client(0).get_acknowledged_sequence();
+  EXPECT_LT(measure_view_gap(0, 1s), 50ms);
+  EXPECT_GT(get_client(0).get_acknowledged_sequence(), sequence + 50);
+  EXPECT_EQ(get_config().term, 1U);
+  expect_healthy_match();
+}
+
+TEST_P(GameProcessTest, BreakpointInALoadFailsNoCreation) {
+  start_cluster({.cluster = {.node_count = 1}, .is_standalone = true, .game_tick_timeout = 0s});
+  set_all_conditions({.extra_load_cost = 2 * kMaxGameLoadTime});
+  std::optional<Status> status;
+  cluster->submit_request(0, CreateMatchRequest{make_test_spec("m")},
+                          [&](const ControlResponse& response) { status = response.status; });
+  ASSERT_TRUE(cluster->run_until([&] { return status.has_value(); }, 2 * kMaxGameLoadTime + 1s));
+  EXPECT_TRUE(status->is_ok()) << status->get_message();
 }
 
 TEST_P(GameProcessTest, BackendAbortsAMatchWhoseGameHangs) {

@@ -58,6 +58,43 @@ TEST_F(GameProcessSetTest, ReportsTheWaitOfLoadsThatShareACore) {
   EXPECT_GT(first->read_cpu_time(), 0s);
 }
 
+// Compares CPU times, which other processes on the core do not change.
+TEST_F(GameProcessSetTest, LoadGetsASmallShareOfASaturatedCore) {
+  static constexpr Duration kLoadCost = 150ms;
+  const std::vector core{sched_getcpu()};
+  start_server([&] {
+    set_allowed_cores(core);
+    consume_cpu_time(kLoadCost);
+  });
+  timespec competing_time{};
+  std::thread([&] {
+    set_allowed_cores(core);
+    const auto process = start_load();
+    while (!process->poll_response({}) && from_timespec(competing_time) < 30 * kLoadCost) {
+      clock_gettime(CLOCK_THREAD_CPUTIME_ID, &competing_time);
+    }
+  }).join();
+  EXPECT_LT(from_timespec(competing_time), 30 * kLoadCost) << "the load has starved";
+  EXPECT_GT(from_timespec(competing_time), 3 * kLoadCost) << "the load has not yielded the core";
+}
+
+TEST_F(GameProcessSetTest, LaterLoadsOfABurstGetALowerPriority) {
+  start_server([] {
+    const int initial_nice_value = getpriority(PRIO_PROCESS, 0);
+    while (sched_getscheduler(0) != SCHED_BATCH) {
+    }
+    _exit(getpriority(PRIO_PROCESS, 0) - initial_nice_value);
+  });
+  std::vector<std::unique_ptr<GameProcess>> processes(5);
+  std::ranges::generate(processes, [&] { return start_load(); });
+  const int max_increment = 19 - getpriority(PRIO_PROCESS, 0);
+  auto process = processes.begin();
+  for (const int increment : {10, 13, 16, 19, 19}) {
+    EXPECT_THAT(wait_for_response(**process++).get_message(),
+                testing::EndsWith("status " + std::to_string(std::min(increment, max_increment))));
+  }
+}
+
 TEST_F(GameProcessSetTest, AllocationAboveTheMemoryLimitEndsTheProcess) {
   start_server([] {
     static Bytes memory;

@@ -90,6 +90,7 @@ class DirectorTest : public testing::Test, public ScenarioHost {
   std::vector<std::string> actions;
   std::vector<PlayerCommand> commands;
   Status creation_status;
+  TimePoint match_start_time = kStartTime;
   MatchPhase phase = MatchPhase::kRunning;
   bool answers_status_requests = true;
   bool acknowledges_inputs = true;
@@ -118,7 +119,7 @@ class DirectorTest : public testing::Test, public ScenarioHost {
                              : std::vector{place_replica(1), place_replica(2)},
              .witnesses = scenario.cluster.standby_count == 1 ? std::vector{witness}
                                                               : std::vector<ReplicaEndpoint>()},
-            MatchProgress{.start_time = kStartTime}};
+            MatchProgress{.start_time = match_start_time}};
   }
 
   void end_match(const std::string& match_id) {
@@ -581,6 +582,17 @@ TEST_F(DirectorTest, HandoverToAnIsolatedStandbyExemptsOnlyAClientThatPlayedUnti
                  .last_play_time = kStartTime + last_play_time});
     EXPECT_EQ(finish_run().failures.size(), failure_count);
   }
+}
+
+TEST_F(DirectorTest, RunFailsIfItsOnlyMatchIsCreatedDuringTheDrain) {
+  creation_status = {StatusCode::kUnavailable, "the level is loading"};
+  start_run("");
+  run_until(11s);
+  creation_status = {};
+  match_start_time = now;
+
+  EXPECT_THAT(finish_run().failures,
+              ElementsAre(HasSubstr("no match was created in the 10.000 s")));
 }
 
 TEST_F(DirectorTest, ClockJumpExemptsOnlyRefusalsForTheTokensTime) {

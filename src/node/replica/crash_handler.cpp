@@ -5,8 +5,6 @@
 namespace tickwire {
 namespace {
 
-// Crashes are in a row unless the match has simulated this much time between them.
-constexpr Duration kCrashWindow = 10s;
 constexpr Duration kHandoverTimeout = 500ms;
 
 }  // namespace
@@ -22,9 +20,13 @@ std::vector<GameCrash> CrashHandler::get_crashes() const {
 std::optional<MatchAbort> CrashHandler::handle_crash(const GameCrashReport& report) {
   const Tick tick = runner_.get_tick();
   const SeatTable& seats = runner_.get_match().get_seat_table();
-  const bool is_evicted = seats.is_occupied(report.player) && !runner_.is_joining(report.player);
   std::string detail = report.cause.get_message();
-  if (is_evicted) {
+  GameCrash crash{tick};
+  if (const SeatChange* const join = runner_.find_join(report.player)) {
+    crash.player = make_join_crash_key(join->player_id);
+    detail += fmt::format(R"(; refusing player "{}")", join->player_id);
+  } else if (seats.is_occupied(report.player)) {
+    crash.player = report.player;
     detail += fmt::format(R"(; evicting player "{}")", seats.get_seat(report.player).player_id);
   }
   context_.report_event(NodeEventKind::kGameCrashed, detail);
@@ -45,7 +47,7 @@ std::optional<MatchAbort> CrashHandler::handle_crash(const GameCrashReport& repo
                       fmt::format("the game crashed, and the match has no standby: {}",
                                   report.cause.get_message())};
   }
-  crashes.push_back({tick, is_evicted ? report.player : kNoPlayer});
+  crashes.push_back(crash);
   crashes_ = std::move(crashes);
   crash_time_ = context_.get_now();
   context_.replica.request_crash_handover(crashes_, crash_time_);

@@ -46,7 +46,9 @@ void GameInstance::start_slow_request(const GameRequest& request) {
   if (process_) {
     send_request(request);
     pending_ = std::make_shared<PendingRequest>(PendingRequest{context_.get_now()});
-    schedule_check(kMaxGameLoadTime, [this] { check_load_timeout(); });
+    if (context_.options.game_tick_timeout > 0s) {  // A debugger may also stop in a load.
+      schedule_check(kMaxGameLoadTime, [this] { check_load_timeout(); });
+    }
   }
 }
 
@@ -105,7 +107,7 @@ void GameInstance::schedule_check(Duration delay, std::function<void()> check) {
                                });
 }
 
-// A load runs at the lowest priority, so the timeout excludes its wait for a core. Otherwise a
+// A load runs at a low priority, so the timeout excludes its wait for a core. Otherwise a
 // loaded machine would cancel and restart loads that are making progress.
 void GameInstance::check_load_timeout() {
   const Duration elapsed = context_.get_now() - pending_->start_time - process_->read_cpu_wait();

@@ -1,5 +1,7 @@
 #include "node/replica/match_runner.h"
 
+#include <xxhash.h>
+
 #include "common/error.h"
 #include "match/match_id.h"
 
@@ -11,6 +13,12 @@ bool is_match_unused(const Match& match, Tick tick) {
          !match.get_command_table().has_applied_command() &&
          tick >= static_cast<Tick>(kUnusedMatchTimeout / 1s * spec.tick_rate) &&
          is_generated_match_id(spec.match_id);
+}
+
+PlayerIndex make_join_crash_key(std::string_view player_id) {
+  constexpr std::size_t kFirstKey = kMaxPlayerCount + kMaxSpectatorCount;
+  return static_cast<PlayerIndex>(kFirstKey + XXH3_64bits(player_id.data(), player_id.size()) %
+                                                  (kNoPlayer - kFirstKey));
 }
 
 MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, ReplicaId replica_id,
@@ -35,6 +43,20 @@ void MatchRunner::fill_frame(Frame& frame) {
   match_->prepare_frame(frame);
 }
 
+void MatchRunner::refuse_crashing_joins(Frame& frame, const GameCrash& crash) {
+  if (tick_ > crash.tick + static_cast<Tick>(kCrashWindow * match_->get_spec().tick_rate / 1s)) {
+    return;
+  }
+  std::erase_if(frame.seat_changes, [&](const SeatChange& change) {
+    const bool is_refused = change.kind == SeatChange::Kind::kJoin &&
+                            make_join_crash_key(change.player_id) == crash.player;
+    if (is_refused) {
+      sessions_.refuse_join(change.session, DisconnectReason::kCrashedGame);
+    }
+    return is_refused;
+  });
+}
+
 void MatchRunner::start_frame(Term term, bool is_catching_up, std::span<const GameCrash> crashes) {
   Frame& frame = context_.scratch.frame;
   if (started_frame_) {
@@ -45,6 +67,7 @@ void MatchRunner::start_frame(Term term, bool is_catching_up, std::span<const Ga
     fill_frame(frame);
   }
   for (const GameCrash& crash : crashes) {
+    refuse_crashing_joins(frame, crash);
     if (crash.tick != tick_) {
       continue;
     }
@@ -96,6 +119,11 @@ Status MatchRunner::finish_frame(Term term) {
       frame, {.step_time = io.read_clock() - start_time - encode_time, .encode_time = encode_time});
   backend_queue_.record_replies(frame);
   finish_tick();
+  // Without a standby, only the saved state of the last tick lets the match survive a crash.
+  if (match_->get_spec().standby_count == 0 && !match_->is_over() &&
+      match_->get_last_saved_size() <= kMaxSavedStateBytes) {
+    game_.request_saved_state();
+  }
   context_.scratch.bytes.clear();
   encode_frame(frame, context_.scratch.bytes);
   context_.scratch.hints.clear();
@@ -108,11 +136,15 @@ void MatchRunner::cancel_frame() {
   game_.cancel_requests();
 }
 
-bool MatchRunner::is_joining(PlayerIndex player) const {
-  return started_frame_ &&
-         std::ranges::any_of(started_frame_->seat_changes, [&](const SeatChange& change) {
-           return change.player == player && change.kind == SeatChange::Kind::kJoin;
-         });
+const SeatChange* MatchRunner::find_join(PlayerIndex player) const {
+  if (started_frame_) {
+    for (const SeatChange& change : started_frame_->seat_changes) {
+      if (change.player == player && change.kind == SeatChange::Kind::kJoin) {
+        return &change;
+      }
+    }
+  }
+  return nullptr;
 }
 
 void MatchRunner::produce_abort_frame(Term term, MatchAbort abort) {

@@ -18,6 +18,13 @@ namespace tickwire {
 // at least kUnusedMatchTimeout after its start. Its backend then has never learned that id.
 [[nodiscard]] bool is_match_unused(const Match& match, Tick tick);
 
+// Crashes are in a row unless the match has simulated this much time between them.
+inline constexpr Duration kCrashWindow = 10s;
+
+// Returns a hash of `player_id` that is neither a seat nor kNoPlayer. A player with the key of a
+// GameCrash cannot join within kCrashWindow, so one player's joins never abort a match.
+[[nodiscard]] PlayerIndex make_join_crash_key(std::string_view player_id);
+
 class MatchRunner {
  public:
   // Journals `checkpoint`, which is the state of `match`. See MatchGame for `handle_game_activity`.
@@ -32,8 +39,8 @@ class MatchRunner {
   Status finish_frame(Term term);
   // Drops the frame that has been started, if there is one.
   void cancel_frame();
-  // True if that frame gives the seat of `player` to a new holder.
-  [[nodiscard]] bool is_joining(PlayerIndex player) const;
+  // Returns the change by which that frame gives the seat of `player` to a new holder, or null.
+  [[nodiscard]] const SeatChange* find_join(PlayerIndex player) const;
   // Encodes the abort frame in place of the next tick. Works after an error of `finish_frame`.
   void produce_abort_frame(Term term, MatchAbort abort);
   // These three describe the produced frame, until any runner of the worker steps again.
@@ -67,6 +74,7 @@ class MatchRunner {
  private:
   [[nodiscard]] bool can_simulate_state_frame() const;
   void fill_frame(Frame& frame);
+  void refuse_crashing_joins(Frame& frame, const GameCrash& crash);
   Status simulate_frame(const Frame& frame, ByteSpan frame_bytes);
   void record_state_work(const Frame& frame);
   void finish_tick();

@@ -23,7 +23,7 @@ class GameProcess {
   // The player whose join, input or command the game is handling, or was when its process ended.
   [[nodiscard]] virtual PlayerIndex get_executing_player() const = 0;
 
-  // Lets any other thread preempt the game until it has answered.
+  // Leaves the game about a tenth of a busy core until it has answered.
   virtual void lower_priority() {}
   [[nodiscard]] virtual Duration read_cpu_time() const { return {}; }
   // Returns the time for which the game has been runnable but not running.

@@ -255,6 +255,10 @@ void MatchSessions::set_snapshot_rate_limit(int snapshots_per_second) {
       std::clamp(snapshots_per_second, kMinSnapshotRate, context.tick_rate);
 }
 
+void MatchSessions::refuse_join(const SessionIdentity& identity, DisconnectReason reason) {
+  implementation_->table.refuse_join(identity, reason);
+}
+
 void MatchSessions::close(DisconnectReason reason, TimePoint now) {
   Implementation& self = *implementation_;
   if (self.closing_reason == DisconnectReason::kNone) {

@@ -13,6 +13,7 @@ namespace tickwire {
 class TickHistory;
 
 class Match;
+struct SessionIdentity;
 struct Frame;
 
 // How long a disconnected player keeps its seat.
@@ -74,6 +75,8 @@ class MatchSessions {
   // Limits each client to `snapshots_per_second`, which is raised to 20 if it is lower.
   void set_snapshot_rate_limit(int snapshots_per_second);
 
+  // For a join that the caller has removed from a frame: its client gets `reason`.
+  void refuse_join(const SessionIdentity& identity, DisconnectReason reason);
   // Refuses joins, delivers the events that `release` has reported as saved, and then disconnects
   // each client with `reason`, kMatchEnded or kMatchAborted. Works in either role. Afterwards, only
   // the timer functions need to be called.

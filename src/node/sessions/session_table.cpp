@@ -130,12 +130,15 @@ void SessionTable::cancel_join(const SessionIdentity& identity) {
   if (Session* const session = find_session(identity)) {
     session->record_client_close();
   }
-  const auto is_cancelled = [&](const auto& join) { return join.request.identity == identity; };
-  std::erase_if(pending_joins_, is_cancelled);
-  std::erase_if(waiting_joins_, is_cancelled);
   // The cancellation may have overtaken the request.
-  context_.gateway.locate_refusal(identity) = {identity.nonce, identity.token_id,
-                                               DisconnectReason::kClosedByClient};
+  refuse_join(identity, DisconnectReason::kClosedByClient);
+}
+
+void SessionTable::refuse_join(const SessionIdentity& identity, DisconnectReason reason) {
+  const auto is_refused = [&](const auto& join) { return join.request.identity == identity; };
+  std::erase_if(pending_joins_, is_refused);
+  std::erase_if(waiting_joins_, is_refused);
+  context_.gateway.locate_refusal(identity) = {identity.nonce, identity.token_id, reason};
 }
 
 bool SessionTable::poll_leadership(TimePoint now) {

@@ -34,6 +34,8 @@ class SessionTable {
 
   // Refuses further joins with `reason`.
   void refuse_joins(DisconnectReason reason) { closed_reason_ = reason; }
+  // Drops the join of `identity`, and answers its repeats with `reason`.
+  void refuse_join(const SessionIdentity& identity, DisconnectReason reason);
   // Ends every session that has a seat.
   void end_sessions(DisconnectReason reason, bool is_abandoned, TimePoint now);
   // Lets the ended sessions tell their clients, and deletes those that are finished.

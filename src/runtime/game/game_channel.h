@@ -44,7 +44,8 @@ struct GameMemory {
   std::uint32_t protocol_version;
   std::atomic<PlayerIndex> executing_player;
   std::atomic<std::uint8_t>
-      is_out_of_memory;  // Set by a game that is about to exit for that reason.
+      is_out_of_memory;                 // Set by a game that is about to exit for that reason.
+  std::uint32_t earlier_request_count;  // The worker's unanswered requests at the process's start.
   alignas(64) std::array<std::byte, kMaxGameMessageBytes> message;
 };
 

@@ -7,6 +7,7 @@
 #include <new>
 #include <thread>
 
+#include "runtime/game/game_priority.h"
 #include "runtime/system/background_threads.h"
 
 namespace tickwire {
@@ -14,10 +15,15 @@ namespace {
 
 std::atomic<bool> has_allocation_failed = false;
 
-// An unprivileged thread cannot leave SCHED_IDLE, so a load has a thread of its own. It starts at
+// An unprivileged thread cannot raise its priority, so a load has a thread of its own. It starts at
 // the normal priority, so that a short one completes promptly on a saturated machine.
-void run_at_low_priority(const std::function<void()>& function) {
-  std::packaged_task<void()> task(function);
+void run_at_low_priority(std::uint32_t earlier_request_count,
+                         const std::function<void()>& function) {
+  std::atomic<pid_t> thread_id = 0;
+  std::packaged_task<void()> task([&] {
+    thread_id = gettid();
+    function();
+  });
   const std::future<void> completion = task.get_future();
   std::jthread thread;
   try {
@@ -29,10 +35,9 @@ void run_at_low_priority(const std::function<void()>& function) {
   while (completion.wait_for(kLimit / 2) == std::future_status::timeout) {
     clockid_t clock{};
     timespec cpu_time{};
-    if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0 &&
+    if (thread_id != 0 && pthread_getcpuclockid(thread.native_handle(), &clock) == 0 &&
         clock_gettime(clock, &cpu_time) == 0 && from_timespec(cpu_time) > kLimit) {
-      const sched_param parameters{};
-      pthread_setschedparam(thread.native_handle(), SCHED_IDLE, &parameters);
+      lower_thread_priority(thread_id, earlier_request_count);
       break;
     }
   }
@@ -57,7 +62,7 @@ void serve_game(const GameDefinition& game, WorkerConnection& connection,
     GameResponseParts response;
     if (std::holds_alternative<LoadGameRequest>(**request) ||
         std::holds_alternative<StartGameRequest>(**request)) {
-      run_at_low_priority([&] {
+      run_at_low_priority(connection.get_memory().earlier_request_count, [&] {
         consume_cpu_time(std::exchange(extra_load_cost, {}));
         response = server.handle_request(**request);
       });

@@ -1,38 +1,19 @@
 #include "runtime/game/game_process_set.h"
 
-#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <cstring>
 #include <fstream>
-#include <thread>
 
 #include "common/error.h"
 #include "runtime/game/game_channel.h"
+#include "runtime/game/game_priority.h"
 #include "runtime/system/process_usage.h"
 
 namespace tickwire {
 namespace {
-
-bool set_scheduler(pid_t thread_id, int policy) {
-  const sched_param parameters{};
-  return sched_setscheduler(thread_id, policy, &parameters) == 0;
-}
-
-// Leaving SCHED_IDLE needs CAP_SYS_NICE or a sufficient RLIMIT_NICE.
-bool probe_priority_change() {
-  bool is_reversible = false;
-  try {
-    std::thread([&] {
-      is_reversible = set_scheduler(0, SCHED_IDLE) && set_scheduler(0, SCHED_OTHER);
-    }).join();
-  } catch (const std::system_error&) {
-    return false;
-  }
-  return is_reversible;
-}
 
 std::string describe_end(const GameNotice& notice) {
   using Kind = GameNotice::Kind;
@@ -95,7 +76,7 @@ class GameProcessSet::Process final : public GameProcess {
       if (notice->kind == Kind::kMessage && size <= kMaxGameMessageBytes) {
         set_unanswered(false);
         if (std::exchange(has_low_priority_, false)) {
-          set_scheduler(pid_, SCHED_OTHER);
+          restore_thread_priority(pid_);
         }
         return ByteSpan(memory_->message).first(size);
       }
@@ -114,7 +95,7 @@ class GameProcessSet::Process final : public GameProcess {
 
   void lower_priority() override {
     if (set_.can_raise_priority_ && pid_ > 0 && !has_low_priority_) {
-      has_low_priority_ = set_scheduler(pid_, SCHED_IDLE);
+      has_low_priority_ = lower_thread_priority(pid_, /*earlier_request_count=*/0);
     }
   }
 
@@ -145,6 +126,7 @@ class GameProcessSet::Process final : public GameProcess {
     memory_ = *std::move(memory);
     memory_->protocol_version = kGameProtocolVersion;
     memory_->executing_player = kNoPlayer;
+    memory_->earlier_request_count = static_cast<std::uint32_t>(set_.unanswered_count_);
     socket_ = std::move((*sockets)[0]);
     epoll_event event{.events = EPOLLIN, .data = {.u64 = id_}};
     if (epoll_ctl(set_.epoll_.get(), EPOLL_CTL_ADD, socket_.get(), &event) != 0) {
@@ -187,7 +169,7 @@ class GameProcessSet::Process final : public GameProcess {
 GameProcessSet::GameProcessSet(const ForkServer& fork_server)
     : fork_server_(fork_server),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      can_raise_priority_(probe_priority_change()) {}
+      can_raise_priority_(can_restore_thread_priority()) {}
 
 std::unique_ptr<GameProcess> GameProcessSet::start_process(std::uint64_t id,
                                                            const GameProcessOptions& options) {

@@ -573,6 +573,16 @@ bool had_members_on_one_machine(const RunState& state, const TrackedMatch& match
   });
 }
 
+// A creation that completes during the drain causes no incident, but nothing has been measured.
+bool has_measured_no_match(const RunState& state) {
+  const TimeInterval interval{state.start_time, state.measured_interval.end};
+  return !state.matches.empty() &&
+         std::ranges::none_of(state.matches, [&](const TrackedMatch& match) {
+           return (match.player_count > 0 && match.start_time < interval.end) ||
+                  was_creation_impossible(state, match, interval);
+         });
+}
+
 }  // namespace
 
 bool has_lost_two_replicas(const RunState& state, const TrackedMatch& match,
@@ -609,6 +619,11 @@ std::vector<std::string> list_run_failures(const RunState& state) {
         fmt::format("{} {}; the first, {:.3f} s after the start: {} {}", incidents.size(),
                     describe_check(key.first), to_seconds(first.interval.start - state.start_time),
                     first.match->id, first.description)));
+  }
+  if (failures.empty() && has_measured_no_match(state)) {
+    failures.push_back(
+        fmt::format("no match was created in the {:.3f} s of warmup_s and duration_s",
+                    to_seconds(state.measured_interval.end - state.start_time)));
   }
   return failures;
 }

@@ -33,6 +33,7 @@ struct SimulatedClusterOptions {
   JournalOptions journal{};
   // For a cluster of one node.
   bool is_standalone = false;
+  Duration game_tick_timeout = WorkerOptions().game_tick_timeout;
 };
 
 // Callbacks run from the event queue, never from within a worker, so they may call the cluster.

@@ -225,7 +225,8 @@ WorkerOptions SimulatedNode::make_thread_options(int thread_index) {
       .outbox_retention = settings.outbox_retention,
       .min_resident_event_bytes = static_cast<std::size_t>(settings.simulation.resident_event_kib)
                                   << 10,
-      .allows_fault_injection = true};
+      .allows_fault_injection = true,
+      .game_tick_timeout = settings.game_tick_timeout};
   options.endpoint.id = SeededEntropy(environment_.random.draw_bits()).draw_id();
   options.endpoint.client_address =
       Address::from_ipv4(kFirstNodeIp + process_.node_index, kFirstClientPort + thread_index);
