@@ -90,7 +90,6 @@ class DirectorTest : public testing::Test, public ScenarioHost {
   std::vector<std::string> actions;
   std::vector<PlayerCommand> commands;
   Status creation_status;
-  TimePoint match_start_time = kStartTime;
   MatchPhase phase = MatchPhase::kRunning;
   bool answers_status_requests = true;
   bool acknowledges_inputs = true;
@@ -119,7 +118,7 @@ class DirectorTest : public testing::Test, public ScenarioHost {
                              : std::vector{place_replica(1), place_replica(2)},
              .witnesses = scenario.cluster.standby_count == 1 ? std::vector{witness}
                                                               : std::vector<ReplicaEndpoint>()},
-            MatchProgress{.start_time = match_start_time}};
+            MatchProgress{.start_time = kStartTime}};
   }
 
   void end_match(const std::string& match_id) {
@@ -589,7 +588,6 @@ TEST_F(DirectorTest, RunFailsIfItsOnlyMatchIsCreatedDuringTheDrain) {
   start_run("");
   run_until(11s);
   creation_status = {};
-  match_start_time = now;
 
   EXPECT_THAT(finish_run().failures,
               ElementsAre(HasSubstr("no match was created in the 10.000 s")));

@@ -574,13 +574,15 @@ bool had_members_on_one_machine(const RunState& state, const TrackedMatch& match
 }
 
 // A creation that completes during the drain causes no incident, but nothing has been measured.
+// A fault can make a creation repeat the loads that the scenario has made slow.
 bool has_measured_no_match(const RunState& state) {
-  const TimeInterval interval{state.start_time, state.measured_interval.end};
-  return !state.matches.empty() &&
-         std::ranges::none_of(state.matches, [&](const TrackedMatch& match) {
-           return (match.player_count > 0 && match.start_time < interval.end) ||
-                  was_creation_impossible(state, match, interval);
-         });
+  const auto is_measured_or_impossible = [&](const TrackedMatch& match) {
+    return (!match.configurations.empty() &&
+            match.configurations.front().time < state.measured_interval.end) ||
+           was_creation_impossible(state, match, {state.start_time, state.get_now()});
+  };
+  return !state.matches.empty() && std::ranges::none_of(state.matches, is_measured_or_impossible) &&
+         (state.scenario.faults.empty() || state.scenario.match.extra_load_cost_ms == 0);
 }
 
 }  // namespace
