@@ -105,23 +105,6 @@ bool Replica::is_confirmed_since(TimePoint time) const {
   return implementation_->get_state().channel.is_confirmed_since(time);
 }
 
-bool Replica::may_be_aborted_remotely(TimePoint now) const {
-  // Half of rule L6's timeout, so that the requests in progress finish before an abort.
-  constexpr Duration kMaxSilence = replication::kUnreachableTimeout / 2;
-  ReplicaState& state = implementation_->get_state();
-  const auto is_silent = [&](const replication::VoterMonitor::Peer& peer) {
-    if (peer.is_proven_gone) {
-      return false;
-    }
-    return state.config.has_member(peer.endpoint.id)
-               ? get_acknowledged_tick(peer.endpoint.id) + state.count_ticks(kMaxSilence) <=
-                     state.replicated_tick
-               : now - peer.unanswered_since.value_or(now) >= kMaxSilence;
-  };
-  return get_role() == ReplicaRole::kPrimary &&
-         state.channel.get_monitor().has_quorum(/*counts_self=*/false, is_silent);
-}
-
 void Replica::handle_timeout(TimePoint now) { implementation_->update(now); }
 
 TimePoint Replica::get_next_deadline() const { return implementation_->get_next_deadline(); }

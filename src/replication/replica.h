@@ -105,9 +105,6 @@ class Replica {
   void start_quorum_read(TimePoint now);
   // True if a quorum has shown that get_config was still the newest record at `time` or later.
   [[nodiscard]] bool is_confirmed_since(TimePoint time) const;
-  // True for a primary whose voters that have been silent for 5 s are a quorum. They may abort the
-  // match under rule L6, so the release of a tick does not show that the match is running.
-  [[nodiscard]] bool may_be_aborted_remotely(TimePoint now) const;
 
   // In steady state the deadline moves with every tick and is never reached. Deliver the messages
   // that have arrived before calling `handle_timeout`.

@@ -97,6 +97,17 @@ TEST_F(DistantReplicasTest, TokensAreIssuedDuringAStoreOutage) {
   }
 }
 
+TEST_F(ClusterTest, RequestsSucceedIfTheRoundTripExceedsTheDefaultFailureTimeout) {
+  start_cluster({.cluster = {.node_count = 5}, .simulation = {.failure_timeout_ms = 500}});
+  const int node_index = find_uninvolved_node(create_match("m"));
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).set_conditions({.peer_delay = 125ms});
+  }
+  cluster->run_for(10s);
+  call<IssuedToken>(IssueTokenRequest{"m", "player"}, node_index);
+  call<AppliedTick>(SendCommandRequest{"m", "hello"}, node_index);
+}
+
 TEST_F(CutLinkTest, NodeWithoutTheStoreAndThePrimaryReadsEvents) {
   SimulatedNode& node = cluster->get_node(node_index);
   node.kill();

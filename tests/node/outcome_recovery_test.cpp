@@ -93,11 +93,14 @@ TEST_F(OutcomeRecoveryTest, UnresolvedMatchHasTheEndThatItsPartitionedVotersHave
 
 TEST_F(OutcomeRecoveryTest, MinorityThatReleasesTicksIsNotStopped) {
   start_match(/*node_count=*/5);
+  const SimulatedClient& player = join_match({"m", "alice"});
   const auto majority = std::span(voters).subspan(2);
   apply_to_nodes(majority, &SimulatedNode::kill);
   apply_to_nodes(majority, &SimulatedNode::restart);
   EXPECT_FALSE(wait_for_phase(MatchPhase::kUnresolved, 90s));
-  call<AppliedTick>(SendCommandRequest{"m", "emit"}, get_node_index(match.primary));
+  const std::size_t event_count = player.get_events().size();
+  cluster->run_for(2s);
+  EXPECT_GT(player.get_events().size(), event_count);
 }
 
 TEST_F(OutcomeRecoveryTest, LastOfTwoVotersContinuesAfterTheOtherHasRestarted) {

@@ -1,6 +1,5 @@
 // Nodes that reach the store, but only some of the other nodes.
 #include "node/voting_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -18,6 +17,16 @@ class PeerPartitionTest : public VotingTest {
       if (std::ranges::count(get_replicas(), index, get_node_index) == 0) {
         cluster->get_node(index).set_conditions({.is_partitioned_from_peers = true});
         ++count;
+      }
+    }
+  }
+
+  void expect_minority_to_be_unavailable() {
+    for (const VoterEndpoint& replica : get_replicas().first(2)) {
+      for (const ControlRequest& request : std::vector<ControlRequest>{
+               GetMatchRequest{"m"}, IssueTokenRequest{"m", "p"},
+               SendCommandRequest{"m", make_event_storm_command(1)}}) {
+        EXPECT_EQ(get_error(request, get_node_index(replica)).get_code(), StatusCode::kUnavailable);
       }
     }
   }
@@ -84,23 +93,14 @@ TEST_F(PeerPartitionTest, MatchWhoseReplicasCannotSendIsNotAborted) {
 // The primary and one standby still release ticks, while the other three voters abort the match.
 TEST_F(PeerPartitionTest, MinorityGivesNoAnswerOfARunningMatchAfterTheAbort) {
   start_playing(5);
-  const int node_index = get_node_index(match.primary);
   set_conditions(get_replicas().first(2), {.is_partitioned_from_peers = true});
-  cluster->run_for(3s);
-  call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(1)}, node_index);
-  cluster->run_for(3s);
+  cluster->run_for(6s);
   expect_match_to_play();
   // Without the store, the minority cannot learn the outcome.
   set_conditions(get_replicas().first(2),
                  {.is_partitioned_from_peers = true, .blocks_store = true});
   ASSERT_TRUE(wait_for_phase(MatchPhase::kAborted, 10s));
-  for (const VoterEndpoint& replica : get_replicas().first(2)) {
-    for (const ControlRequest& request :
-         std::vector<ControlRequest>{GetMatchRequest{"m"}, IssueTokenRequest{"m", "p"},
-                                     SendCommandRequest{"m", make_event_storm_command(1)}}) {
-      EXPECT_EQ(get_error(request, get_node_index(replica)).get_code(), StatusCode::kUnavailable);
-    }
-  }
+  expect_minority_to_be_unavailable();
 }
 
 TEST_F(PeerPartitionTest, MinorityLearnsTheAbortFromTheStore) {
@@ -112,16 +112,62 @@ TEST_F(PeerPartitionTest, MinorityLearnsTheAbortFromTheStore) {
   EXPECT_EQ(players.back().get_client().get_disconnect_reason(), DisconnectReason::kMatchAborted);
 }
 
-using PeerPartitionKnownIssueTest = PeerPartitionTest;
-
 // A requested abort does not wait for the timeout of rule L6.
-TEST_F(PeerPartitionKnownIssueTest, MinorityIssuesNoTokenAfterARequestedAbort) {
+TEST_F(PeerPartitionTest, MinorityIssuesNoTokenAfterARequestedAbort) {
   start_playing(5);
   set_conditions(get_replicas().first(2), {.is_partitioned_from_peers = true});
   cluster->run_for(500ms);
   call<AppliedTick>(AbortMatchRequest{"m"}, get_node_index(match.standbys.at(1)));
   const Status status = get_error(IssueTokenRequest{"m", "p"}, get_node_index(match.primary));
-  expect_known_failure([&] { EXPECT_FALSE(status.is_ok()); });
+  EXPECT_FALSE(status.is_ok());
+}
+
+class RequestedAbortInPartitionTest : public PeerPartitionTest,
+                                      public testing::WithParamInterface<ControlRequest> {};
+
+// The request is the first after the abort, and the minority still releases ticks.
+TEST_P(RequestedAbortInPartitionTest, MinorityDoesNotConfirmTheRequest) {
+  start_playing(5);
+  set_conditions(get_replicas().first(2),
+                 {.is_partitioned_from_peers = true, .blocks_store = true});
+  call<AppliedTick>(AbortMatchRequest{"m"}, get_node_index(match.standbys.at(1)));
+  const std::size_t event_count = players.back().get_events().size();
+  EXPECT_EQ(get_error(GetParam(), get_node_index(match.primary)).get_code(),
+            StatusCode::kUnavailable);
+  EXPECT_GT(players.back().get_events().size(), event_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Requests, RequestedAbortInPartitionTest,
+                         testing::Values(GetMatchRequest{"m"}, IssueTokenRequest{"m", "p"},
+                                         SendCommandRequest{"m", make_event_storm_command(1)},
+                                         KickPlayerRequest{"m", "player"}, ReadEventsRequest{"m"}),
+                         [](const auto& test) { return std::to_string(test.param.index()); });
+
+// An abort needs no fsync, so the restarted voters cannot tell whether they had decided one.
+TEST_F(PeerPartitionTest, MinorityGivesNoAnswerAfterTheMajorityHasAbortedAndRestarted) {
+  start_playing(5);
+  set_conditions(get_replicas().first(2),
+                 {.is_partitioned_from_peers = true, .blocks_store = true});
+  const auto majority = std::span(voters).subspan(2);
+  set_conditions(majority, {.blocks_store = true, .fsync_delay = 1min});
+  call<AppliedTick>(AbortMatchRequest{"m"}, get_node_index(match.standbys.at(1)));
+  apply_to_nodes(majority, &SimulatedNode::lose_power);
+  set_all_conditions({});
+  apply_to_nodes(majority, &SimulatedNode::restart);
+  cluster->run_for(2s);
+  expect_minority_to_be_unavailable();
+}
+
+// The majority has heard of no release since before the partition, so rule L6 lets it abort early.
+TEST_F(PeerPartitionTest, MinorityGivesNoAnswerAfterTheAbortOfAMatchThatHadStalled) {
+  start_playing(5);
+  get_node(match.primary).set_conditions({.is_partitioned_from_peers = true});
+  get_node(match.standbys.at(0)).set_conditions({.is_paused = true});
+  cluster->run_for(8s);
+  set_conditions(get_replicas().first(2),
+                 {.is_partitioned_from_peers = true, .blocks_store = true});
+  ASSERT_TRUE(wait_for_phase(MatchPhase::kAborted, 4s));
+  expect_minority_to_be_unavailable();
 }
 
 TEST_F(PeerPartitionTest, MatchThatWaitsForAnIsolatedReplicaIsAborted) {

@@ -82,9 +82,13 @@ TEST_F(StaleCopyTest, CopyOfADeposedPrimaryDoesNotStandInForThoseOfAnAbortedMatc
     return StoreRequestFault{.drops_request =
                                  node_index != deposed_index && count_page_bytes(request) > 0};
   });
-  get_node(match.primary).set_conditions({.is_partitioned_from_peers = true});
+  // The first command returns just after a tick. The partition starts between the second one's
+  // quorum read and its tick.
+  call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(0)}, deposed_index);
   cluster->submit_request(deposed_index, SendCommandRequest{"m", make_event_storm_command(100)},
                           [](const ControlResponse&) {});
+  cluster->run_for(3ms);
+  get_node(match.primary).set_conditions({.is_partitioned_from_peers = true});
   cluster->run_for(3s);
   std::ignore = get_error(SendCommandRequest{"m", "throw"}, get_node_index(match.standbys.at(0)));
   get_node(match.primary).set_conditions({});

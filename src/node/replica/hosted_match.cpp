@@ -273,18 +273,8 @@ void HostedMatch::abort_match(std::string reason) {
 }
 
 void HostedMatch::confirm_record(Callback<bool> callback) {
-  // After a long pause, the time of a tick is that of a shifted schedule.
-  const Tick tick = replica_.get_replicated_tick();
-  const TimePoint progress_time =
-      std::min(replica_.get_tick_time(tick), replica_.get_release_time());
-  if (replica_.get_role() == ReplicaRole::kPrimary && tick > 0 &&
-      worker_.get_now() - progress_time <= worker_.options.failure_timeout &&
-      !replica_.may_be_aborted_remotely(worker_.get_now())) {
-    callback(true);
-  } else {
-    quorum_reads_.start_read(std::move(callback), worker_.get_now());
-    poll_replica();
-  }
+  quorum_reads_.start_read(std::move(callback), worker_.get_now());
+  poll_replica();
 }
 
 void HostedMatch::set_snapshot_rate_limit(int snapshots_per_second) {

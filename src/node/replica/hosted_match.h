@@ -68,8 +68,7 @@ class HostedMatch final : private ReplicaHost {
   void request_handover(const HandoverRequest& request);
   // For the backend. Does nothing except on a primary, or a standby that has lost its primary.
   void abort_match(std::string reason);
-  // Passes true if this replica's record was still the newest at some time after this call. A
-  // primary that releases its ticks on time does so at once.
+  // Passes true if this replica's record was still the newest at some time after this call.
   void confirm_record(Callback<bool> callback);
   void set_rank(StandbyRank rank) { replica_.set_rank(rank); }
   void set_snapshot_rate_limit(int snapshots_per_second);
@@ -166,7 +165,7 @@ class HostedMatch final : private ReplicaHost {
   std::shared_ptr<Voter> voter_;
   Replica replica_;
   ReplicaContext context_{worker_, id_, spec_, replica_, [this] { poll_replica(); }};
-  QuorumReads quorum_reads_{replica_};
+  QuorumReads quorum_reads_{replica_, worker_.options.failure_timeout};
   GameLoader loader_{worker_, spec_};
   GameLoader seed_loader_{worker_, spec_};  // The seed may arrive while the game loads.
   std::unique_ptr<MatchRunner> runner_;     // In the active and closing stages.

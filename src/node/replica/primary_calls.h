@@ -28,10 +28,12 @@ struct ServeResponse {
 
 // A primary serves GetMatch, IssueToken, SendCommand, KickPlayer, EndMatch, AbortMatch and
 // ReadEvents requests, and answers those for a result with kFailedPrecondition. A standby that has
-// lost its primary serves IssueToken and AbortMatch requests. A replica that releases no ticks
-// first reads from a quorum of the voters, which takes at most kQuorumReadTimeout.
+// lost its primary serves IssueToken and AbortMatch requests. Before a status, a token or
+// events, a replica reads from a quorum of the voters, which takes at most get_quorum_read_timeout.
 //
 // A command or kick is answered once its tick is saved, so call those with `is_idempotent = false`.
+// It involves no quorum read: the caller first gets the status, which shows that the match had not
+// been aborted when the backend's request arrived.
 // An end or abort request is answered at once with kFinishing, and may be repeated.
 struct ServeRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kServeRequest;
@@ -43,6 +45,9 @@ struct ServeRequest {
   TICKWIRE_FIELDS(request, incarnation, accepts_standby)
 };
 
-inline constexpr Duration kQuorumReadTimeout = 150ms;
+// The round trip between a cluster's machines is below its `failure_timeout`.
+[[nodiscard]] inline Duration get_quorum_read_timeout(Duration failure_timeout) {
+  return std::max<Duration>(150ms, failure_timeout);
+}
 
 }  // namespace tickwire

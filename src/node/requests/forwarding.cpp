@@ -13,7 +13,7 @@ constexpr Duration kCommandTimeout = 2s;
 // A command with an id can follow a failover, so it gives up on a silent primary sooner.
 constexpr Duration kRepeatableCommandTimeout = 500ms;
 // A request that is this old has outlasted a failover. It then asks the voters before each attempt,
-// accepts a status without progress, and doubles kQueryTimeout for a relay's or a quorum read's
+// accepts a status without progress, and has a longer timeout for a relay's or a quorum read's
 // second round trip.
 constexpr Duration kSlowRequestAge = 500ms;
 constexpr RetryPolicy kHedgePolicy{.min_delay = 100ms, .max_delay = 400ms};
@@ -174,7 +174,8 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
       fetch_event_page(*events, list_event_sources(), bind_method(&Forwarding::keep_partial_page),
                        bind_method(&Forwarding::handle_reply));
     } else if (is_queued_for_tick(request_)) {
-      // A call to a failed primary has an unknown outcome, so a harmless one goes first.
+      // A call to a failed primary has an unknown outcome, so a harmless one goes first. Its
+      // quorum read also excludes a primary whose match the other voters have aborted.
       call_replica(record_.primary.worker, GetMatchRequest{query_.match_id},
                    bind_method(&Forwarding::handle_probe_reply));
     } else {
@@ -210,7 +211,7 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
 
   void call_replica(const WorkerEndpoint& worker, const ControlRequest& request,
                     Callback<Result<ServeResponse>> callback, bool accepts_standby = false) {
-    Duration timeout = is_slow() ? 2 * kQueryTimeout : kQueryTimeout;
+    Duration timeout = is_slow() ? 2 * std::max(kQueryTimeout, context_.options.failure_timeout) : kQueryTimeout;
     if (is_queued_for_tick(request)) {
       timeout = is_repeatable(request) ? kRepeatableCommandTimeout : kCommandTimeout;
     }

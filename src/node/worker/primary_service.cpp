@@ -198,7 +198,6 @@ class RequestServer {
     } else if (runner == nullptr) {
       respond(make_unanswered_response(&match, Outcome::kNotPrimary));
     } else if (command != nullptr) {
-      // A queued request needs no quorum read, because its response waits until its tick is saved.
       runner->get_backend_queue().add_request(*command, respond);
     } else if (const auto* const kick = std::get_if<KickPlayerRequest>(&request)) {
       runner->get_backend_queue().add_request(*kick, respond);
