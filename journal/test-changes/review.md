@@ -69,3 +69,60 @@ were tests of a standalone node, and now damage a file that the store lacks.
 Nothing was reclassified under A5 or A6. Those entries, and the others under A3, keep their expected failures and stay in the
 README. Some could not be reclassified as they are. A boot id would tell a killed node's truncated segment from a power loss, a
 standby could restore its game in advance, and a loaded core or a smaller MTU is no limit of the link.
+
+# Second review: game processes, the model and the sweep's waivers
+
+Model-written, by a model that wrote none of these changes. It compares 5c0220a7 with d96e083e, and also covers `seed-limit.md`.
+All figures are simulated, with clang at -O1.
+
+It read the diff of every modified or deleted test file except `tests/CMakeLists.txt`, the fuzzers, the binding assertions, the
+test server, and nine files that only gained lines. It also read `run_checks.cpp`, and the diffs of `backend_check.cpp` and
+`result_check.cpp` since 0.4.0. Of the new test files it read mostly the names. It ran no end-to-end test and no sanitizer.
+
+## The product fails the former test
+
+| Test | Finding | State |
+| --- | --- | --- |
+| `GameCrashTest.NextPrimaryKeepsTheCrashCountAndAbortsWithoutAStandby` | Its port lets the level load again, which the original did not. With the old trigger the match was still `running` without a primary after 592 s and 2,735 crashed loads. 0.4.0 aborted it within 12 s, as the failure model still said. | Open regression: `FailedLoadKnownIssueTest` |
+| `GameCrashTest.CreationWhoseSlowLoadsCrashCostsNoNode` | It accepted any error. The actual one begins with "the store has lost the match's row", because the game's error has the code `not_found`. | It checks the message again. The wrong cause is open: `FailedLoadKnownIssueTest`. |
+
+## Weakened, and restored
+
+| Test | Finding | Now |
+| --- | --- | --- |
+| `TakeoverTest.CrashNotice*`, `ExitNoticeOfEitherMember*` | They were deleted as tests of a mechanism, but also tested a crash together with an unreachable, killed or newly listed standby. The replacement has no second fault. | `CrashEvictsItsPlayerOnceIfEitherStandbyIsKilledOrUnreachable`, `CrashOfTheGameReachesASpareThatDoesNotKnowThatItIsListed`. If the chosen successor is silent, no other is tried and the primary restores the game itself. Play then resumed after 316 ms, where the old limit for a takeover was 250 ms. The new limit is 500 ms. |
+| `LevelThatStartsToCrash*` | The number of crashes lost its upper bound. | At most 15 in 40 s. There are 10. |
+| `SweepFindingTest.StaleDiskDoesNotAbort*` | It got another trigger, which no list names. | The old one is back beside it, with its 10 seeds. |
+| `QuickSweepTest` | Two new marks of known issues hide any low rate under CPU overload with several matches, and any late resumption of a throttled primary with loss between nodes. Both were failures in 0.4.0. | The test fails on either mark. Larger sweeps still only count them. |
+
+## Waivers
+
+| Waiver | Verdict |
+| --- | --- |
+| A majority of the voters is lost, killed or partitioned | **Too wide.** It held after the loss of three witnesses alone, although the replicas are then a quorum. It now needs a fault of a replica. |
+| A stall without a quorum after any earlier fault of the primary | **Too wide.** Any fault counted, however long ago it was repaired. The quorum must now have been missing during that fault or the 2 s after it. |
+| A late end with fewer than two usable machines | **Too wide.** It always held for a cluster of one machine. It no longer does. |
+| An abort after a majority was partitioned | Accepted with the first change. It does not check that the partition lasted 10 s, nor does the waiver for two lost replicas. |
+| `unresolved` after the loss of all replicas; no outcome after the loss of the row and two disks | Accepted (A3, A4). The last check also requires a lost quorum. |
+| `not_found`, a repeated offer or a second match after the store lost data | Accepted (A1, A2). The first has no time limit, but the result must be readable at the end. |
+| `result_revision` after a lost disk; a last check of 75 s; a creation with a chosen id during a fault of the store | Accepted. The events are still compared. |
+
+With the three narrower waivers, 5,999 of the seeds 1 to 6,000 pass. Seed 2271 has a second with 16 snapshots after a throttle, and
+fails in the same way with the former waivers. No test shows that the narrower ones reject a run that the former ones accepted.
+
+## Accepted
+
+- `FleetModelTest`: the rate follows from the code. A node has one cycle per second, and a fleet at most 1,000. At two requests per
+  cycle, 80 nodes send 160 per second, above the old 154. The remaining 114 are a fiftieth of what the whole fleet has left, and
+  its assertions are the same. It passes in 20 s. At 200 per second it had not finished after 240 s.
+- `ConcurrentCreationsFindTheOnlyWorkersWithCapacity` ends each burst's matches. Without that, the first refusal comes in the
+  29th burst, and only one further sequential creation succeeds, so the workers are full.
+- `PageIsShortAndNotTheLast*` at 300 kbit/s and `StandbyThatIsGoneIsReplaced*` with 62 s need those values to reach their case.
+- The three scenarios that kill the primary in place of a `game_crash`, and `RandomizedReplicationTest`, lose the same machines at
+  the same times. The latter has no crash handover among its faults; only the sweep draws that.
+- `KillInTheStepAfterInputsRemovesNoPlayer` has two kills in place of seven, because a third now aborts the match, as documented.
+- `UdpClientKnownIssueTest` is an expected failure again, with the text that it had in 0.4.0.
+- Both entries of `model.md`, and the other entries of `game-processes.md`. The other edits of the lists are as strict or stricter.
+- `seed-limit.md`: the optimized build keeps every seed, and `ZoneLossTest` keeps its ten and both symptoms. Expected failures are not limited.
+- Not listed anywhere: only replicas propose in `CompetingProposersDecideOneRecordPerRevision`, as in the product; sanitizer builds skip
+  the bounds on object counts, since they shrink the world; `UpgradeTest` expects a new error text.

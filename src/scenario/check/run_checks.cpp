@@ -135,9 +135,12 @@ bool has_two_hits(const RunState& state, const TrackedMatch& match, const TimeIn
       });
 }
 
-// True if the voters without a hit were no quorum at some time in `interval`.
-bool has_lost_majority(const RunState& state, std::span<const PlacedReplica> voters,
-                       const TimeInterval& interval, FaultFilter filter) {
+// True if the voters without a hit were no quorum at some time in `interval`. All replicas
+// together are a quorum, however many witnesses are lost.
+bool has_lost_quorum(const RunState& state, const ObservedVoters& observed,
+                     const TimeInterval& interval, FaultFilter filter) {
+  const Members voters = observed.voters;
+  const Members replicas = voters.first(voters.size() - observed.witness_count);
   std::map<int, std::vector<TimeInterval>> hits_by_machine;
   for (const PlacedReplica& voter : voters) {
     std::ranges::copy(
@@ -151,7 +154,10 @@ bool has_lost_majority(const RunState& state, std::span<const PlacedReplica> vot
     const TimeInterval instant = TimeInterval::of_instant(hit.intersect(interval).start);
     const auto lost_count = std::ranges::count_if(
         hits, [&](const auto& voter_hits) { return instant.overlaps_any(voter_hits); });
-    return hit.overlaps(interval) && lost_count >= 2 && 2 * lost_count >= std::ssize(voters);
+    return hit.overlaps(interval) && lost_count >= 2 && 2 * lost_count >= std::ssize(voters) &&
+           std::ranges::any_of(replicas, [&](const PlacedReplica& replica) {
+             return instant.overlaps_any(list_hits(state, replica, filter));
+           });
   });
 }
 
@@ -167,12 +173,12 @@ bool was_one_of_two_down(const RunState& state, std::span<const PlacedReplica> v
          });
 }
 
-// Calls `predicate(voters, part)` for each observed set of voters.
+// Calls `predicate(observed, part)` for each observed set of voters.
 bool holds_for_any_voters(const RunState& state, const TrackedMatch& match,
                           const TimeInterval& interval, const auto& predicate) {
   TimePoint end_time = kNever;
   for (const ObservedVoters& observed : std::views::reverse(state.get_voter_history(match))) {
-    if (predicate(observed.voters, interval.intersect({observed.time, end_time}))) {
+    if (predicate(observed, interval.intersect({observed.time, end_time}))) {
       return true;
     }
     end_time = observed.time;
@@ -183,9 +189,9 @@ bool holds_for_any_voters(const RunState& state, const TrackedMatch& match,
 bool had_no_quorum(const RunState& state, const TrackedMatch& match, const TimeInterval& interval,
                    FaultFilter filter = is_replica_loss) {
   return holds_for_any_voters(state, match, interval,
-                              [&](Members voters, const TimeInterval& part) {
-                                return has_lost_majority(state, voters, part, filter) ||
-                                       was_one_of_two_down(state, voters, part, filter);
+                              [&](const ObservedVoters& observed, const TimeInterval& part) {
+                                return has_lost_quorum(state, observed, part, filter) ||
+                                       was_one_of_two_down(state, observed.voters, part, filter);
                               });
 }
 
@@ -194,9 +200,9 @@ bool had_no_quorum(const RunState& state, const TrackedMatch& match, const TimeI
 bool was_majority_killed_or_partitioned(const RunState& state, const TrackedMatch& match,
                                         const TimeInterval& interval) {
   return holds_for_any_voters(state, match, interval,
-                              [&](Members voters, const TimeInterval& part) {
-                                return has_lost_majority(state, voters, part, ends_process) ||
-                                       has_lost_majority(state, voters, part, is_partition);
+                              [&](const ObservedVoters& observed, const TimeInterval& part) {
+                                return has_lost_quorum(state, observed, part, ends_process) ||
+                                       has_lost_quorum(state, observed, part, is_partition);
                               });
 }
 
@@ -272,6 +278,21 @@ bool had_primary_fault(const RunState& state, const TrackedMatch& match,
     return !replicas.empty() && part.overlaps_any(list_hits(state, replicas.front(), filter));
   };
   return holds_in_any_configuration(match, interval, is_hit);
+}
+
+// A takeover that finds no quorum leaves its standby sealed after the primary's fault has ended.
+bool had_primary_fault_without_quorum(const RunState& state, const TrackedMatch& match,
+                                      TimePoint end_time) {
+  const auto is_hit = [&](Members replicas, const TimeInterval& part) {
+    return !replicas.empty() &&
+           std::ranges::any_of(
+               list_hits(state, replicas.front(), is_any_fault), [&](const TimeInterval& hit) {
+                 return hit.overlaps(part) &&
+                        had_no_quorum(state, match,
+                                      hit.intersect(part).extend_end(kPrimaryFaultTimeout));
+               });
+  };
+  return holds_in_any_configuration(match, {{}, end_time}, is_hit);
 }
 
 // A standby that has diverged cannot lead until the primary has sent it the full state.
@@ -363,7 +384,8 @@ bool was_match_disabled(const RunState& state, const TrackedMatch& match,
           (has_two_hits(state, match, extended, disables_replicas) ||
            count_usable_machines(state, extended) < std::min(machine_count, 2))) ||
          (had_no_quorum(state, match, extended) &&
-          (had_primary_fault(state, match, {{}, interval.end}) ||
+          (had_primary_fault(state, match, extended) ||
+           had_primary_fault_without_quorum(state, match, interval.end) ||
            had_fault_of_only_standby(state, match, extended)));
 }
 
@@ -468,7 +490,8 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
       (has_ended && !match.has_ended_early) ||
       (match.end_request_time < interval.end &&
        (had_no_quorum(state, match, extend_start(interval, kPrimaryFaultTimeout)) ||
-        count_usable_machines(state, extend_start(interval, kPrimaryFaultTimeout)) < 2));
+        count_usable_machines(state, extend_start(interval, kPrimaryFaultTimeout)) <
+            std::min(state.scenario.cluster.get_machine_count(), 2)));
   switch (incident.kind) {
     case Incident::Kind::kOverloadRefusal:
       return (state.options.is_cluster_external
