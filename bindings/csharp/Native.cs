@@ -13,6 +13,7 @@ namespace Tickwire
         ResourceExhausted = 5,
         FailedPrecondition = 6,
         Stopped = 7,
+        DataLoss = 8,
         Internal = 9,
     }
 
@@ -36,6 +37,15 @@ namespace Tickwire
     public struct ObjectId { public ushort Index, Generation; }
 
     public struct Field { public uint TypeIndex, FieldIndex; }
+
+    public struct DemoInfo
+    {
+        public ulong FirstTick, LastTick, DamagedByteCount;
+        public double RenderTick;
+        public int TickRate, IsSpectator;
+        public uint Player;
+        public ObjectId Avatar;
+    }
 
     public struct SchemaInfo
     {
@@ -251,5 +261,23 @@ namespace Tickwire
         [DllImport(Library)] public static extern Status tw_predict_despawn(IntPtr client, ObjectId id);
         [DllImport(Library)] public static extern Status tw_predict_mark_teleported(
             IntPtr client, ObjectId id);
+
+        [DllImport(Library)] public static extern Status tw_client_start_recording(IntPtr client);
+        [DllImport(Library)] public static extern Status tw_client_take_recorded_bytes(
+            IntPtr client, out IntPtr bytes, out UIntPtr size);
+        [DllImport(Library)] public static extern Status tw_client_stop_recording(
+            IntPtr client, out IntPtr bytes, out UIntPtr size);
+        [DllImport(Library)] public static extern Status tw_client_keep_recent_views(
+            IntPtr client, double durationMs);
+        [DllImport(Library)] public static extern Status tw_client_copy_recent_demo(
+            IntPtr client, out IntPtr bytes, out UIntPtr size);
+        [DllImport(Library)] public static extern Status tw_demo_open(
+            byte[] bytes, UIntPtr size, ref Callbacks callbacks, out IntPtr client, out Error error);
+        [DllImport(Library)] public static extern Status tw_demo_get_info(IntPtr client, out DemoInfo info);
+        [DllImport(Library)] public static extern Status tw_demo_copy_schema(IntPtr client, out IntPtr schema);
+        [DllImport(Library)] public static extern Status tw_demo_advance(
+            IntPtr client, double renderTick, out float fraction);
+        [DllImport(Library)] public static extern Status tw_demo_seek(
+            IntPtr client, double renderTick, out float fraction);
     }
 }

@@ -182,6 +182,18 @@ class Client {
   // saves unpacking the frame's views.
   std::optional<double> advance_render_tick(TimePoint now);
 
+  // Starts a demo of this client's views, and of the events that `poll_event` returns. Fails if one
+  // is being recorded. DemoPlayer (tickwire/demo.h) plays it.
+  Status start_recording();
+  // These two return the demo's next bytes, to be appended to its file. There are new ones about
+  // once a second, and the file is playable after each append.
+  [[nodiscard]] Bytes take_recorded_bytes();
+  [[nodiscard]] Bytes stop_recording();
+  // For a kill cam: from now on, keeps at least the last `duration` of views and events, up to ten
+  // minutes. Zero discards them. `copy_recent_demo` returns them as a whole demo.
+  Status keep_recent_views(Duration duration);
+  Result<Bytes> copy_recent_demo();
+
   [[nodiscard]] ConnectionState get_state() const;
   [[nodiscard]] DisconnectReason get_disconnect_reason() const;
   // Returns the sequence number of the last acknowledged input or command, or 0.

@@ -99,7 +99,9 @@ class Replay {
   // The inputs and backend commands are empty at the first tick, and at the first after a gap.
   [[nodiscard]] std::vector<ReplayInput> list_inputs() const;
   [[nodiscard]] std::vector<std::string> list_backend_commands() const;
-  [[nodiscard]] std::vector<ReplayEvent> list_events() const;
+  // With `viewer`, only the events whose audience included it.
+  [[nodiscard]] std::vector<ReplayEvent> list_events(
+      std::optional<PlayerIndex> viewer = std::nullopt) const;
   // Returns nullopt at the first tick, and at the first after a gap.
   [[nodiscard]] std::optional<ReplayFrameSize> get_frame_size() const;
   // The argument of TickContext::finish, at the last tick of a match that ended.

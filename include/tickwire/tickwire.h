@@ -34,6 +34,7 @@ enum {
   TW_NOT_FOUND = 2,            // No such name, index or object; or a poll function has nothing.
   TW_RESOURCE_EXHAUSTED = 5,   // A queue, a rate limit, a type's capacity or the memory is full.
   TW_FAILED_PRECONDITION = 6,  // Not valid in the client's current state.
+  TW_DATA_LOSS = 8,            // A demo is damaged.
   TW_INTERNAL = 9,
 };
 
@@ -316,6 +317,41 @@ TW_API tw_status tw_predict_write_bytes(tw_client* client, tw_field field, tw_ob
 TW_API tw_status tw_predict_spawn(tw_client* client, uint32_t type_index, tw_object_id* out_id);
 TW_API tw_status tw_predict_despawn(tw_client* client, tw_object_id id);
 TW_API tw_status tw_predict_mark_teleported(tw_client* client, tw_object_id id);
+
+// ---- Demos and kill cams ----
+
+// These mean the same as in tickwire::Client. `*out_bytes` is valid until the client's next call.
+TW_API tw_status tw_client_start_recording(tw_client* client);
+TW_API tw_status tw_client_take_recorded_bytes(tw_client* client, const uint8_t** out_bytes,
+                                               size_t* out_size);
+TW_API tw_status tw_client_stop_recording(tw_client* client, const uint8_t** out_bytes,
+                                          size_t* out_size);
+TW_API tw_status tw_client_keep_recent_views(tw_client* client, double duration_ms);
+TW_API tw_status tw_client_copy_recent_demo(tw_client* client, const uint8_t** out_bytes,
+                                            size_t* out_size);
+
+typedef struct tw_demo_info {
+  uint64_t first_tick;
+  uint64_t last_tick;
+  uint64_t damaged_byte_count;  // Playback skips these.
+  double render_tick;
+  int32_t tick_rate;
+  int32_t is_spectator;
+  uint32_t player;
+  tw_object_id avatar;  // In TW_WORLD_VIEW.
+} tw_demo_info;
+
+// Copies `bytes`, and returns a client without a connection. Besides the functions below, it takes
+// tw_world_*, tw_client_poll_event, tw_client_get_error_message and tw_client_destroy. `callbacks`
+// may be NULL, and only its `handle_view` is called.
+TW_API tw_status tw_demo_open(const void* bytes, size_t size, const tw_callbacks* callbacks,
+                              tw_client** out_client, tw_error* out_error);
+TW_API tw_status tw_demo_get_info(tw_client* client, tw_demo_info* out_info);
+// Returns the schema in the demo. Pass it to tw_schema_destroy.
+TW_API tw_status tw_demo_copy_schema(tw_client* client, tw_schema** out_schema);
+// These mean the same as in tickwire::DemoPlayer, and take the place of tw_client_interpolate.
+TW_API tw_status tw_demo_advance(tw_client* client, double render_tick, float* out_fraction);
+TW_API tw_status tw_demo_seek(tw_client* client, double render_tick, float* out_fraction);
 
 #ifdef __cplusplus
 }

@@ -1,6 +1,6 @@
 # libtickwire: the client behind the C API. It exports only the tw_* functions.
-add_library(tickwire_c SHARED client_handle.cpp connection_functions.cpp field_access.cpp
-  play_functions.cpp schema_functions.cpp world_functions.cpp)
+add_library(tickwire_c SHARED client_handle.cpp connection_functions.cpp demo_functions.cpp
+  field_access.cpp play_functions.cpp schema_functions.cpp world_functions.cpp)
 add_library(tickwire::c ALIAS tickwire_c)
 # SOVERSION is TW_API_VERSION.
 set_target_properties(tickwire_c PROPERTIES OUTPUT_NAME tickwire EXPORT_NAME c SOVERSION 1

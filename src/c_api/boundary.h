@@ -5,6 +5,7 @@
 #include <new>
 
 #include "common/error.h"
+#include "common/time.h"
 #include "tickwire/schema.h"
 #include "tickwire/tickwire.h"
 
@@ -18,6 +19,7 @@ static_assert(TW_INVALID_ARGUMENT == static_cast<int>(StatusCode::kInvalidArgume
 static_assert(TW_NOT_FOUND == static_cast<int>(StatusCode::kNotFound));
 static_assert(TW_RESOURCE_EXHAUSTED == static_cast<int>(StatusCode::kResourceExhausted));
 static_assert(TW_FAILED_PRECONDITION == static_cast<int>(StatusCode::kFailedPrecondition));
+static_assert(TW_DATA_LOSS == static_cast<int>(StatusCode::kDataLoss));
 static_assert(TW_INTERNAL == static_cast<int>(StatusCode::kInternal));
 
 // Does not allocate. `error` may be null.
@@ -51,6 +53,16 @@ Status check_pointer(std::string_view name, const Element* pointer, std::size_t 
   if (pointer == nullptr && count > 0) {
     return make_error(StatusCode::kInvalidArgument, "{} is NULL", name);
   }
+  return {};
+}
+
+inline Status read_duration(std::string_view name, double milliseconds, Duration& duration) {
+  constexpr double kMaxDurationMs = 3'600'000;
+  if (!(milliseconds >= 0 && milliseconds <= kMaxDurationMs)) {
+    return make_error(StatusCode::kInvalidArgument, "{} ({}) must be from 0 to {}", name,
+                      milliseconds, kMaxDurationMs);
+  }
+  duration = from_milliseconds(milliseconds);
   return {};
 }
 

@@ -17,6 +17,12 @@ void notify(tw_client* client, Callback callback, Arguments... arguments) {
 
 }  // namespace
 
+Status tw_client::require_connection() const {
+  return demo ? Status(StatusCode::kFailedPrecondition,
+                       "this function requires a connection, but the client plays a demo")
+              : Status();
+}
+
 void tw_client::predict_input(InputContext& context) {
   const ObjectId avatar = context.world.get_viewer(context.player).avatar;
   const tw_input_context c_context{

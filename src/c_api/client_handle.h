@@ -6,10 +6,13 @@
 #include <vector>
 
 #include "c_api/field_access.h"
+#include "tickwire/demo.h"
 #include "tickwire/udp_client.h"
 
 // Forwards the notifications of its client to the C callbacks.
 struct tw_client final : tickwire::ClientListener {
+  // Fails for the client of a demo, which has no `get_client`.
+  tickwire::Status require_connection() const;
   [[nodiscard]] tickwire::Client& get_client() {
     return udp_client ? udp_client->get_client() : *caller_driven_client;
   }
@@ -29,8 +32,10 @@ struct tw_client final : tickwire::ClientListener {
   tickwire::InputContext* input_context = nullptr;  // Set during `predict_input`.
   bool is_in_mutating_call = false;
   std::vector<tw_view_change> view_changes;
+  tickwire::Bytes demo_bytes;  // The last that a function has returned.
   tw_error error{};
   // Exactly one is set. They come last, because a UdpClient notifies while it is destroyed.
+  std::optional<tickwire::DemoPlayer> demo;
   std::optional<tickwire::Client> caller_driven_client;
   std::optional<tickwire::UdpClient> udp_client;
 };

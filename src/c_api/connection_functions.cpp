@@ -12,18 +12,8 @@ static_assert(TW_MAX_DATAGRAM_BYTES == kMaxDatagramBytes);
 
 namespace {
 
-constexpr double kMaxDurationMs = 3'600'000;
 // Far enough from the limit of TimePoint that adding a timeout cannot overflow.
 constexpr std::int64_t kMaxTimeNs = INT64_MAX / 4;
-
-Status read_duration(std::string_view name, double milliseconds, Duration& duration) {
-  if (!(milliseconds >= 0 && milliseconds <= kMaxDurationMs)) {
-    return make_error(StatusCode::kInvalidArgument, "{} ({}) must be from 0 to {}", name,
-                      milliseconds, kMaxDurationMs);
-  }
-  duration = from_milliseconds(milliseconds);
-  return {};
-}
 
 Result<ClientOptions> convert_options(const tw_client_options& source, tw_client& handle) {
   if (source.event_timing < TW_EVENTS_IMMEDIATE || source.event_timing > TW_EVENTS_AFTER_RENDER) {
@@ -78,6 +68,7 @@ Status connect_handle(const tw_client_options& source, const char* token, tw_cli
 }
 
 Status check_socket_mode(const tw_client& client, bool uses_caller_socket) {
+  TICKWIRE_RETURN_IF_ERROR(client.require_connection());
   if (client.caller_driven_client.has_value() != uses_caller_socket) {
     return make_error(StatusCode::kFailedPrecondition,
                       "this function requires a client with uses_caller_socket = {:d}",
@@ -127,7 +118,8 @@ tw_status tw_client_connect(const tw_schema* schema, const tw_client_options* op
 }
 
 tw_status tw_client_disconnect(tw_client* client) {
-  return run_mutating_call(client, [&] {
+  return run_mutating_call(client, [&]() -> Status {
+    TICKWIRE_RETURN_IF_ERROR(client->require_connection());
     client->get_client().disconnect();
     return Status();
   });

@@ -51,6 +51,7 @@ tw_stats convert_stats(const ClientStats& stats) {
 
 tw_status tw_client_get_state(tw_client* client, tw_client_state* out_state) {
   return run_reading_call(client, [&]() -> Status {
+    TICKWIRE_RETURN_IF_ERROR(client->require_connection());
     TICKWIRE_REQUIRE_POINTER(out_state);
     const Client& source = client->get_client();
     const SessionInfo session = source.has_view() ? source.get_session() : SessionInfo{.player = 0};
@@ -74,6 +75,7 @@ tw_status tw_client_get_state(tw_client* client, tw_client_state* out_state) {
 
 tw_status tw_client_get_stats(tw_client* client, tw_stats* out_stats) {
   return run_reading_call(client, [&]() -> Status {
+    TICKWIRE_RETURN_IF_ERROR(client->require_connection());
     TICKWIRE_REQUIRE_POINTER(out_stats);
     *out_stats = convert_stats(client->get_client().get_stats(client->now));
     return {};
@@ -83,6 +85,7 @@ tw_status tw_client_get_stats(tw_client* client, tw_stats* out_stats) {
 tw_status tw_client_submit_input(tw_client* client, const int32_t* values, size_t value_count,
                                  uint64_t* out_sequence) {
   return run_mutating_call(client, [&]() -> Status {
+    TICKWIRE_RETURN_IF_ERROR(client->require_connection());
     TICKWIRE_REQUIRE_POINTER(values, value_count);
     if (const size_t field_count = client->schema->get_input_fields().size();
         value_count != field_count) {
@@ -99,6 +102,7 @@ tw_status tw_client_submit_input(tw_client* client, const int32_t* values, size_
 tw_status tw_client_submit_command(tw_client* client, const void* bytes, size_t size,
                                    uint64_t* out_sequence) {
   return run_mutating_call(client, [&]() -> Status {
+    TICKWIRE_RETURN_IF_ERROR(client->require_connection());
     TICKWIRE_REQUIRE_POINTER(bytes, size);
     return store_sequence(client->get_client().submit_command(to_bytes(bytes, size), client->now),
                           out_sequence);
@@ -108,7 +112,8 @@ tw_status tw_client_submit_command(tw_client* client, const void* bytes, size_t 
 tw_status tw_client_poll_event(tw_client* client, tw_event* out_event) {
   return run_mutating_call(client, [&]() -> Status {
     TICKWIRE_REQUIRE_POINTER(out_event);
-    const std::optional<Event> event = client->get_client().poll_event();
+    const std::optional<Event> event =
+        client->demo ? client->demo->poll_event() : client->get_client().poll_event();
     if (!event) {
       return {StatusCode::kNotFound, "no event"};
     }
@@ -124,6 +129,7 @@ tw_status tw_client_poll_event(tw_client* client, tw_event* out_event) {
 
 tw_status tw_client_interpolate(tw_client* client, float* out_fraction) {
   return run_mutating_call(client, [&]() -> Status {
+    TICKWIRE_RETURN_IF_ERROR(client->require_connection());
     const std::optional<RenderFrame> frame = client->get_client().interpolate(client->now);
     if (!frame) {
       return {StatusCode::kFailedPrecondition, "the client has no view"};

@@ -11,16 +11,18 @@ Result<const World*> select_world(tw_client& handle, tw_world world) {
   if (world < TW_WORLD_VIEW || world > TW_WORLD_BLENDED) {
     return make_error(StatusCode::kInvalidArgument, "world ({}) is not a TW_WORLD_* value", world);
   }
-  const Client& client = handle.get_client();
-  if (!client.has_view()) {
+  if (!handle.demo && !handle.get_client().has_view()) {
     return Status(StatusCode::kFailedPrecondition, "the client has no view");
   }
   if (world <= TW_WORLD_SMOOTHED) {
-    return world == TW_WORLD_VIEW ? &client.get_view() : &client.get_predicted_world();
+    return handle.demo              ? &handle.demo->get_frame().to
+           : world == TW_WORLD_VIEW ? &handle.get_client().get_view()
+                                    : &handle.get_client().get_predicted_world();
   }
   if (!handle.frame) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "world ({}) requires tw_client_interpolate after the last datagram", world);
+    return make_error(StatusCode::kFailedPrecondition, "world ({}) requires {}", world,
+                      handle.demo ? "tw_demo_advance or tw_demo_seek"
+                                  : "tw_client_interpolate after the last datagram");
   }
   return world == TW_WORLD_FRAME_FROM ? &handle.frame->from : &handle.frame->to;
 }
@@ -90,7 +92,8 @@ tw_status tw_world_read_numbers(tw_client* client, tw_world world, tw_field fiel
   return read_world(client, world, [&](const World& source) -> Status {
     const FieldInfo* const info = find_field_info(*client->schema, field);
     if (info == nullptr ||
-        (world != TW_WORLD_BLENDED && (world != TW_WORLD_SMOOTHED || !info->options.predicted))) {
+        (world != TW_WORLD_BLENDED &&
+         (world != TW_WORLD_SMOOTHED || !info->options.predicted || client->demo))) {
       return read_numbers(source, field, ids, count, out_values);
     }
     TICKWIRE_RETURN_IF_ERROR(select_field(source, field, FieldKind::kInt, ids, count));

@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "cli/commands.h"
+#include "cli/demo_export.h"
 #include "cli/journal_output.h"
 #include "common/byte_stream.h"
 #include "common/overloaded.h"
 #include "match/field_value.h"
+#include "runtime/system/system.h"
 #include "runtime/system/text_encoding.h"
 
 namespace tickwire {
@@ -18,6 +20,7 @@ struct ReplayArguments {
   std::optional<EventSequence> event;
   std::vector<std::string> type_names;
   std::string viewer_id;
+  std::string demo_file;
 };
 
 Json format_value(const FieldValue& value) {
@@ -156,8 +159,15 @@ Result<Tick> play_to_target(Replay& replay, const ReplayArguments& arguments) {
   return verified_count;
 }
 
+Status write_demo(Replay& replay, const ReplayArguments& arguments) {
+  TICKWIRE_RETURN_IF_ERROR(replay.seek(arguments.tick.value_or(replay.get_info().first_tick)));
+  const Result<Bytes> demo = export_demo(replay, arguments.viewer_id);
+  TICKWIRE_RETURN_IF_ERROR(demo);
+  return write_file(arguments.demo_file, to_string_view(*demo));
+}
+
 Status run_replay(const GameDefinition& game, const ReplayArguments& arguments) {
-  if (!arguments.tick && !arguments.event &&
+  if (!arguments.tick && !arguments.event && arguments.demo_file.empty() &&
       (!arguments.viewer_id.empty() || !arguments.type_names.empty())) {
     return {StatusCode::kInvalidArgument, "--viewer and --type require --tick or --event"};
   }
@@ -171,6 +181,10 @@ Status run_replay(const GameDefinition& game, const ReplayArguments& arguments) 
   if (Status status = report_missing_ticks(info.missing_ticks);
       integrity.is_ok() && !arguments.tick && !arguments.event) {
     integrity = std::move(status);
+  }
+  if (!arguments.demo_file.empty()) {
+    TICKWIRE_RETURN_IF_ERROR(write_demo(*replay, arguments));
+    return integrity;
   }
   const Result<Tick> verified_count = play_to_target(*replay, arguments);
   TICKWIRE_RETURN_IF_ERROR(verified_count);
@@ -235,6 +249,12 @@ void add_replay_commands(CommandLine& command_line) {
       ->check(CLI::IsMember(type_names));
   command.add_option("--viewer", arguments->viewer_id,
                      "Print the objects as the server sent them to this player id");
+  command
+      .add_option("--demo", arguments->demo_file,
+                  "Write a demo of --viewer to this file, from its join or from --tick on")
+      ->needs("--viewer")
+      ->excludes("--event")
+      ->excludes("--type");
   command.footer(
       "To explain a hit, find its event with `match export`, show it with --event, and then show\n"
       "the ticks of the shooter's view_time with --tick and --viewer.\n"

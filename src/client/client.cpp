@@ -4,6 +4,7 @@
 
 #include "client/client_workspace.h"
 #include "client/datagram_queue.h"
+#include "client/demo/demo_recorder.h"
 #include "client/view/field_math.h"
 #include "client/view/replicated_state.h"
 #include "common/error.h"
@@ -91,6 +92,10 @@ class Client::Implementation {
     connection.acknowledge_baseline(state->get_decoder().get_acknowledged_tick());
     if (is_applied) {
       report_term(snapshot.term);
+      if (recorder && recorder->is_active()) {
+        const SnapshotDecoder& decoder = state->get_decoder();
+        recorder->add_view(state->get_session(), *decoder.get_newest_view(), decoder.get_changes());
+      }
       if (options.listener != nullptr) {
         state->report_view(*options.listener);
       }
@@ -165,10 +170,18 @@ class Client::Implementation {
                : static_cast<double>(event.tick) <= state->get_render_tick();
   }
 
+  DemoRecorder& get_recorder() {
+    if (!recorder) {
+      recorder = std::make_unique<DemoRecorder>();
+    }
+    return *recorder;
+  }
+
   const ClientOptions options;
   ClientConnection connection;
   DatagramQueue outgoing;
   std::optional<ReplicatedState> state;
+  std::unique_ptr<DemoRecorder> recorder;  // Null until its first use.
   std::uint64_t primary_change_count = 0;
   bool has_protocol_error = false;
 
@@ -280,6 +293,9 @@ std::optional<Event> Client::poll_event() {
   if (event == nullptr || !implementation_->is_event_due(*event)) {
     return std::nullopt;
   }
+  if (const auto& recorder = implementation_->recorder; recorder && recorder->is_active()) {
+    recorder->add_event(*event);
+  }
   return implementation_->connection.poll_event();
 }
 
@@ -331,6 +347,22 @@ std::optional<double> Client::advance_render_tick(TimePoint now) {
     return std::nullopt;
   }
   return implementation_->advance_render_time(now).get_render_tick();
+}
+
+Status Client::start_recording() { return implementation_->get_recorder().start_recording(); }
+
+Bytes Client::take_recorded_bytes() {
+  return implementation_->get_recorder().take_recorded_bytes();
+}
+
+Bytes Client::stop_recording() { return implementation_->get_recorder().stop_recording(); }
+
+Status Client::keep_recent_views(Duration duration) {
+  return implementation_->get_recorder().keep_recent_views(duration);
+}
+
+Result<Bytes> Client::copy_recent_demo() {
+  return implementation_->get_recorder().copy_recent_demo();
 }
 
 ConnectionState Client::get_state() const { return implementation_->connection.get_state(); }

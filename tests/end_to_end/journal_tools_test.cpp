@@ -4,6 +4,7 @@
 #include "journal/archive_store.h"
 #include "support/archive_bytes.h"
 #include "support/cluster_fixture.h"
+#include "support/demo_recording.h"
 #include "support/journaled_node.h"
 #include "support/scripted_match.h"
 #include "support/test_game.h"
@@ -87,6 +88,39 @@ TEST_F(JournalToolsTest, FixtureReplaysAndShowsATick) {
       {"replay", "fixture", kFixture, "--tick=60", "--viewer", tick["players"][0]["player_id"]});
   EXPECT_LT(view["objects"].size(),
             read_json({"replay", "fixture", kFixture, "--tick=60"})["objects"].size());
+}
+
+TEST_F(JournalToolsTest, ReplayExportsTheDemoOfAViewer) {
+  const GameDefinition game = make_test_game();
+  Replay replay = *Replay::open(game, {kFixture}, "fixture");
+  ASSERT_TRUE(replay.seek(60).is_ok());
+  const ReplayPlayer viewer = replay.list_players().front();
+  const std::string path = get_path("viewer.twd");
+  EXPECT_THAT(run_tool({"replay", "fixture", kFixture, "--viewer=nobody", "--demo", path}),
+              exits_with(2, "has no seat in ticks 0 to 120"));
+  ASSERT_THAT(run_tool({"replay", "fixture", kFixture, "--tick=60", "--viewer", viewer.player_id,
+                        "--demo", path}),
+              exits_with(0, ""));
+
+  const std::string file = *read_file(path);
+  const ByteSpan bytes = to_byte_span(file);
+  ViewLog log;
+  DemoPlayer player = *DemoPlayer::open({bytes.begin(), bytes.end()}, &log);
+  ASSERT_TRUE(player.advance(120).is_ok());
+  ASSERT_EQ(log.views.size(), 61);
+  for (const World& view : log.views) {
+    ASSERT_TRUE(replay.seek(view.get_tick()).is_ok());
+    EXPECT_TRUE(view == replay.project_view(viewer.player));
+    for (const ReplayEvent& event : replay.list_events()) {
+      const auto [kind, target] = event.audience;
+      if (kind == Audience::Kind::kAll ||
+          target == (kind == Audience::Kind::kPlayer ? viewer.player
+                                                     : view.get_viewer(viewer.player).group)) {
+        EXPECT_EQ(player.poll_event(), event.event);
+      }
+    }
+  }
+  EXPECT_EQ(player.poll_event(), std::nullopt);
 }
 
 TEST_F(JournalToolsTest, BandwidthAccountsForEveryByteOfTheFixturesSnapshots) {

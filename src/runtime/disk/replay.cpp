@@ -106,15 +106,17 @@ std::vector<std::string> Replay::list_backend_commands() const {
   return frame == nullptr ? std::vector<std::string>() : frame->backend_commands;
 }
 
-std::vector<ReplayEvent> Replay::list_events() const {
+std::vector<ReplayEvent> Replay::list_events(std::optional<PlayerIndex> viewer) const {
   const EventLog& log = state_->replay.get_match().get_event_log();
   const Tick tick = get_world().get_tick();
   std::vector<ReplayEvent> events;
   for (EventSequence sequence = tick == 0 ? log.get_first_sequence()
                                           : log.count_events_through(tick - 1) + 1;
        sequence < log.get_next_sequence(); ++sequence) {
-    const EventView event = log.get_event(sequence);
-    events.push_back({event.to_event(), event.audience});
+    if (!viewer || log.is_in_audience(sequence, *viewer)) {
+      const EventView event = log.get_event(sequence);
+      events.push_back({event.to_event(), event.audience});
+    }
   }
   return events;
 }
