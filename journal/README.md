@@ -74,6 +74,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The outbox: one loop from a replica's file to the store](outbox.md)
 - [Outcome recovery and the phase `unresolved`](outcome-recovery.md)
 - [Per-match consensus](per-match-consensus.md)
+- [A quorum read before every answer](quorum-reads.md)
 - [One SQL store, and the import of old clusters](sql-store.md)
 - [The sweep of per-match consensus](sweep-0.5.md)
 - [The lists of deleted and ported tests, and their review](test-changes/review.md)

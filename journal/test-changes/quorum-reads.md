@@ -1,0 +1,10 @@
+# Changed tests of quorum reads and voters
+
+Model-written. See [the design entry](../quorum-reads.md).
+
+| Test | Change | Reason and replacement |
+| --- | --- | --- |
+| `PeerPartitionKnownIssueTest.MinorityIssuesNoTokenAfterARequestedAbort` | Now passing, in `PeerPartitionTest` | The bug is fixed. Same trigger and assertion. |
+| `PeerPartitionTest.MinorityGivesNoAnswerOfARunningMatchAfterTheAbort` | Ported | It also expected a command to succeed 3 s into the partition, which was the 5 s rule. The times and the other assertions are the same. |
+| `OutcomeRecoveryTest.MinorityThatReleasesTicksIsNotStopped` | Ported | It showed by a command that the match still played. That answer can be wrong (`MinorityGivesNoAnswerAfterTheMajorityHasAbortedAndRestarted`), so a client's events show it now. |
+| `StaleCopyTest.CopyOfADeposedPrimaryDoesNotStandInForThoseOfAnAbortedMatch` | Ported | An isolated primary no longer gets a command, so the command is sent 3 ms before the partition. The test still asserts that the fork has its events. |
