@@ -13,6 +13,6 @@ The game compiled at the first attempt, and its second run passed. With 8 bots a
 | `Server.Log` in `Restore` throws, so the first failover aborted the match. Only a section heading of the C header said so, and the error does not appear before a failover. | The page lists what each call may use. Allowing the log during a load and a restore would be better. |
 | Without `LD_LIBRARY_PATH`, the report says only that the game's process "exited with status 1". The `DllNotFoundException` is in the nodes' logs, which the run deletes. | The page names `--history`. The report still lacks the game's output. |
 | The page's list of packages lacked `postgresql`, which `scenario run` starts. Found by reading; the machine had it. | Added |
-| The installed manual's links to `../bindings` and `../examples` lead nowhere, because those are in `share/tickwire`. | Open |
+| The links to `../bindings` and `../examples` seemed to lead nowhere. | No fault: the installation rewrites them, and a packaging test follows each. |
 
 Starting the program without a node gave an error that names the fix. The game file was accepted as first written.
