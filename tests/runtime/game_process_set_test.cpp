@@ -31,7 +31,8 @@ class GameProcessSetTest : public testing::Test {
 
   std::unique_ptr<GameProcess> start_load(const GameProcessOptions& options = {}) {
     std::unique_ptr<GameProcess> process = games->start_process(1, options);
-    process->send_request(serialize(GameRequest(LoadGameRequest{make_test_spec()})));
+    process->send_request(serialize(GameRequest(LoadGameRequest{make_test_spec()})),
+                          /*is_awaited=*/false);
     return process;
   }
 

@@ -31,20 +31,20 @@ GameInstance::GameInstance(WorkerContext& context, std::string match_id)
 
 GameInstance::~GameInstance() { context_.game_handlers.erase(id_); }
 
-void GameInstance::send_request(const GameRequest& request) {
+void GameInstance::send_request(const GameRequest& request, bool is_awaited) {
   check(!pending_ && !response_, "the game has an unanswered request");
   Bytes& bytes = context_.scratch.game_request;
   bytes.clear();
   ByteWriter writer(bytes);
   write_values(writer, request);
-  process_->send_request(bytes);
+  process_->send_request(bytes, is_awaited);
   is_awaiting_response_ = true;
   concurrent_time_ = {};
 }
 
 void GameInstance::start_slow_request(const GameRequest& request) {
   if (process_) {
-    send_request(request);
+    send_request(request, /*is_awaited=*/false);
     pending_ = std::make_shared<PendingRequest>(PendingRequest{context_.get_now()});
     if (context_.options.game_tick_timeout > 0s) {  // A debugger may also stop in a load.
       schedule_check(kMaxGameLoadTime, [this] { check_load_timeout(); });
@@ -56,7 +56,7 @@ void GameInstance::start_request(const GameRequest& request) {
   if (!process_) {
     return;
   }
-  send_request(request);
+  send_request(request, /*is_awaited=*/true);
   if (!poll_process(context_.options.max_game_wait)) {
     pending_ = std::make_shared<PendingRequest>(
         PendingRequest{context_.get_now(), process_->read_cpu_time()});

@@ -46,7 +46,7 @@ class GameInstance {
     std::optional<Duration> start_cpu_time{};  // Only for `start_request`.
   };
 
-  void send_request(const GameRequest& request);
+  void send_request(const GameRequest& request, bool is_awaited);
   // Returns true if it has recorded a response or a crash.
   bool poll_process(Duration max_wait);
   void record_crash(Status cause);

@@ -14,8 +14,9 @@ class GameProcess {
  public:
   virtual ~GameProcess() = default;
 
-  // Sends an encoded GameRequest. Requires that the previous one has been answered.
-  virtual void send_request(ByteSpan request) = 0;
+  // Sends an encoded GameRequest. Requires that the previous one has been answered. If
+  // `is_awaited`, the caller must call `poll_response` next.
+  virtual void send_request(ByteSpan request, bool is_awaited) = 0;
   // Returns a response once, valid until the next request; an error that says why the process has
   // ended; or nullopt if there is neither after `max_wait`. Worker::handle_game_activity reports
   // when there may be either.

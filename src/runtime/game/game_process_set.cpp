@@ -51,7 +51,7 @@ class GameProcessSet::Process final : public GameProcess {
     epoll_ctl(set_.epoll_.get(), EPOLL_CTL_DEL, socket_.get(), nullptr);
   }
 
-  void send_request(ByteSpan request) override {
+  void send_request(ByteSpan request, bool is_awaited) override {
     set_unanswered(true);
     if (end_.is_ok() && request.size() > kMaxGameMessageBytes) {
       end_ = make_error(StatusCode::kInternal, "the match's state exceeds {} bytes",
@@ -59,16 +59,19 @@ class GameProcessSet::Process final : public GameProcess {
       set_.failed_ids_.insert(id_);
     } else if (end_.is_ok()) {
       std::copy_n(request.data(), request.size(), memory_->message.data());
+      if (!is_awaited) {
+        receiver_.start_listening(memory_->response_signal);
+      }
       // If the process has ended, the socket holds the notice of that.
-      send_game_notice(socket_,
-                       {GameNotice::Kind::kMessage, static_cast<std::int32_t>(request.size())});
+      memory_->request_signal.post_message(socket_, request.size());
     }
   }
 
   std::optional<Result<ByteSpan>> poll_response(Duration max_wait) override {
     using Kind = GameNotice::Kind;
     while (end_.is_ok()) {
-      const std::optional<GameNotice> notice = receive_game_notice(socket_, max_wait);
+      const std::optional<GameNotice> notice =
+          receiver_.receive_notice(memory_->response_signal, socket_, max_wait);
       if (!notice) {
         return std::nullopt;
       }
@@ -160,6 +163,7 @@ class GameProcessSet::Process final : public GameProcess {
   std::uint64_t memory_limit_bytes_;
   FileDescriptor socket_;
   GameMemory::Mapping memory_;
+  MessageReceiver receiver_;
   pid_t pid_ = 0;
   bool is_unanswered_ = false;
   bool has_low_priority_ = false;

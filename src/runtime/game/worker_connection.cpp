@@ -17,7 +17,8 @@ Result<WorkerConnection> WorkerConnection::attach(FileDescriptor socket,
 }
 
 Result<std::optional<GameRequest>> WorkerConnection::wait_for_request(Duration timeout) {
-  const std::optional<GameNotice> notice = receive_game_notice(socket_, timeout);
+  const std::optional<GameNotice> notice =
+      receiver_.receive_notice(memory_->request_signal, socket_, timeout);
   if (!notice) {
     return std::optional<GameRequest>();
   }
@@ -43,7 +44,7 @@ void WorkerConnection::send_response(const GameResponseParts& parts) {
     std::copy_n(part.data(), part.size(), &memory_->message[size]);
     size += part.size();
   }
-  send_game_notice(socket_, {GameNotice::Kind::kMessage, static_cast<std::int32_t>(size)});
+  memory_->response_signal.post_message(socket_, size);
 }
 
 }  // namespace tickwire

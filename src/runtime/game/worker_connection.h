@@ -26,6 +26,7 @@ class WorkerConnection {
 
   FileDescriptor socket_;
   GameMemory::Mapping memory_;
+  MessageReceiver receiver_;
 };
 
 }  // namespace tickwire

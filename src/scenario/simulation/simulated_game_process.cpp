@@ -21,7 +21,7 @@ Duration SimulatedGameProcess::get_delay(const GameRequest& request) const {
   return costs.game_round_trip + host_.conditions.game_response_delay;
 }
 
-void SimulatedGameProcess::send_request(ByteSpan request) {
+void SimulatedGameProcess::send_request(ByteSpan request, bool /*is_awaited*/) {
   if (fault_) {
     return;
   }

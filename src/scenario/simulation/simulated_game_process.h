@@ -26,7 +26,7 @@ class SimulatedGameProcess final : public GameProcess {
   SimulatedGameProcess& operator=(const SimulatedGameProcess&) = delete;
   ~SimulatedGameProcess() override { host_.handle_destruction(); }
 
-  void send_request(ByteSpan request) override;
+  void send_request(ByteSpan request, bool is_awaited) override;
   std::optional<Result<ByteSpan>> poll_response(Duration max_wait) override;
   [[nodiscard]] PlayerIndex get_executing_player() const override { return fault_player_; }
 
