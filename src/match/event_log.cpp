@@ -7,6 +7,7 @@
 namespace tickwire {
 namespace {
 
+constexpr std::size_t kMaxScannedEntryCount = 16;
 constexpr std::size_t kChunkDataBytes = 16384;
 constexpr std::size_t kMaxChunkEventCount = 1024;
 // What an event counts towards kMaxEventLogBytes besides its data.
@@ -75,6 +76,13 @@ bool EventLog::is_in_audience(EventSequence sequence, PlayerIndex viewer) const 
 EventSequence EventLog::count_events_through(Tick tick) const {
   if (chunks_.empty() || chunks_.back()->entries.back().tick <= tick) {
     return next_sequence_ - 1;
+  }
+  // Most calls are for a recent tick, and each step of a binary search would miss the cache.
+  const std::span newest = chunks_.back()->entries;
+  for (std::size_t count = 1; count < std::min(newest.size(), kMaxScannedEntryCount); ++count) {
+    if (newest[newest.size() - 1 - count].tick <= tick) {
+      return std::max(next_sequence_ - count, first_sequence_) - 1;
+    }
   }
   const Chunk& chunk = **std::ranges::upper_bound(
       chunks_, tick, {}, [](const auto& candidate) { return candidate->entries.back().tick; });

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "common/error.h"
+#include "common/varint_word.h"
 
 namespace tickwire {
 namespace {
@@ -59,26 +60,40 @@ std::size_t count_used_fields(std::span<const FrameInput> inputs) {
 void write_inputs(ByteWriter& writer, const Frame& frame) {
   const std::size_t field_count = count_used_fields(frame.inputs);
   write_values(writer, frame.inputs.size(), field_count);
+  constexpr std::ptrdiff_t kMaxEntryBytes = (kMaxInputFieldCount + 5) * kMaxVarintBytes;
+  std::array<std::byte, 8 * kMaxEntryBytes> buffer;
+  std::byte* end = buffer.data();
+  const auto flush_buffer = [&] {
+    writer.write_bytes({buffer.data(), std::exchange(end, buffer.data())});
+  };
   PlayerIndex previous_player = 0;
   for (const FrameInput& entry : frame.inputs) {
+    if (end - buffer.data() > std::ssize(buffer) - kMaxEntryBytes) {
+      flush_buffer();
+    }
     const auto player_step = static_cast<PlayerIndex>(entry.player - previous_player);
-    write_values(writer, player_step * 2U + (entry.command ? 1U : 0U), entry.sequence);
     previous_player = entry.player;
+    end = store_varint(player_step * 2U + (entry.command ? 1U : 0U), end);
+    end = store_varint(entry.sequence, end);
     if (entry.command) {
+      flush_buffer();
       writer.write_sized_bytes(*entry.command);
       continue;
     }
     const ViewTime& time = entry.view_time;
-    write_values(writer, frame.tick - time.to_tick,
-                 2 * (time.to_tick - time.from_tick) + (entry.entered_indices.empty() ? 0 : 1));
+    end = store_varint(frame.tick - time.to_tick, end);
+    end = store_varint(
+        2 * (time.to_tick - time.from_tick) + (entry.entered_indices.empty() ? 0 : 1), end);
     if (!entry.entered_indices.empty()) {
+      flush_buffer();
       write_values(writer, entry.entered_indices);
     }
-    writer.write_fixed(time.fraction);
+    *end++ = std::byte{time.fraction};
     for (std::size_t field = 0; field < field_count; ++field) {
-      write_values(writer, entry.input.values[field]);
+      end = store_varint(encode_zigzag(entry.input.values[field]), end);
     }
   }
+  flush_buffer();
 }
 
 void read_inputs(ByteReader& reader, std::uint8_t version, Frame& frame) {
@@ -88,12 +103,13 @@ void read_inputs(ByteReader& reader, std::uint8_t version, Frame& frame) {
     reader.fail();
   }
   std::uint64_t player = 0;
+  std::uint64_t code_bits = 0;
   for (; count > 0 && reader.is_ok(); --count) {
     FrameInput& entry = frame.inputs.emplace_back();
     const std::uint64_t tag = reader.read_varint();
     player += tag / 2;
     entry.player = static_cast<PlayerIndex>(player);
-    entry.sequence = reader.read_varint();
+    entry.sequence = load_varint(reader);
     if (tag % 2 != 0) {
       read_values(reader, entry.command.emplace());
     } else {
@@ -106,10 +122,12 @@ void read_inputs(ByteReader& reader, std::uint8_t version, Frame& frame) {
       }
       entry.view_time.fraction = reader.read_fixed<std::uint8_t>();
       for (std::size_t field = 0; field < field_count; ++field) {
-        read_values(reader, entry.input.values[field]);
+        const std::uint64_t code = load_varint(reader);
+        code_bits |= code;
+        entry.input.values[field] = static_cast<std::int32_t>(decode_zigzag(code));
       }
     }
-    if (player >= kMaxViewerCount ||
+    if (player >= kMaxViewerCount || code_bits > UINT32_MAX ||
         (entry.command && entry.command->size() > kMaxPlayerCommandBytes)) {
       reader.fail();
     }

@@ -19,48 +19,71 @@ constexpr std::size_t kMaxBytesPerEntry = 16;  // Two exponential-Golomb codes.
 using Block = std::array<std::int32_t, 64>;
 using BlockMasks = std::array<std::uint64_t, kMaxBlockCount>;
 
+struct SparseEntry {
+  std::uint64_t slot_gap;
+  std::uint64_t code;
+};
+
+// Writes both codes in one step if they fit, which shortens the cursor's dependency chain.
+void write_sparse_entry(SparseEntry entry, unsigned order, BitCursor& cursor) {
+  const auto encode = [](std::uint64_t value, unsigned code_order) {
+    const std::uint64_t biased = value + (std::uint64_t{1} << code_order);
+    const auto suffix_bits = static_cast<unsigned>(std::bit_width(biased) - 1);
+    const unsigned zero_count = suffix_bits - code_order;
+    const std::uint64_t suffix = biased ^ std::uint64_t{1} << suffix_bits;
+    return std::pair((2 * suffix + 1) << zero_count, zero_count + 1 + suffix_bits);
+  };
+  const auto [gap_bits, gap_bit_count] = encode(entry.slot_gap, 0);
+  const auto [code_bits, code_bit_count] = encode(entry.code, order);
+  if (gap_bit_count + code_bit_count > kMaxBitsPerCall) [[unlikely]] {
+    cursor.write_golomb(entry.slot_gap);
+    cursor.write_golomb(entry.code, order);
+  } else {
+    cursor.write_bits(gap_bits | code_bits << gap_bit_count, gap_bit_count + code_bit_count);
+  }
+}
+
 // The nonzero values of one column, by ascending slot.
 class SparseColumn {
  public:
+  struct Entry {
+    Word slot;
+    Word code;
+  };
+
+  explicit SparseColumn(std::span<Entry> storage) : storage_(storage) {}
+
+  // Requires a free entry in `storage`.
   void add_value(std::size_t slot, std::int32_t value) {
     const auto code = static_cast<Word>(encode_zigzag(value));
-    entries_.push_back({static_cast<Word>(slot), code});
+    storage_[count_++] = {static_cast<Word>(slot), code};
     total_width_ += std::bit_width(code);
   }
 
   // Writes the count, the order of the values' code, and each entry's slot gap and value. Empties
   // the column.
   void flush(BitCursor& cursor) {
-    cursor.write_golomb(entries_.size());
-    if (entries_.empty()) {
+    cursor.write_golomb(count_);
+    if (count_ == 0) {
       return;
     }
-    const auto order = static_cast<unsigned>(total_width_ / entries_.size() - 1);
+    const auto order = static_cast<unsigned>(total_width_ / count_ - 1);
     cursor.write_bits(order, kOrderBits);
     BitCursor local_cursor = cursor;
     Word next_slot = 0;
-    for (const auto [slot, code] : entries_) {
-      local_cursor.write_golomb(slot - std::exchange(next_slot, slot + 1));
-      local_cursor.write_golomb(code - 1, order);
+    for (const auto [slot, code] : storage_.first(count_)) {
+      write_sparse_entry({slot - std::exchange(next_slot, slot + 1), code - 1}, order,
+                         local_cursor);
     }
     cursor = local_cursor;
-    entries_.clear();
+    count_ = 0;
     total_width_ = 0;
   }
 
  private:
-  struct Entry {
-    Word slot;
-    Word code;
-  };
-
-  std::vector<Entry> entries_;
+  std::span<Entry> storage_;
+  std::size_t count_ = 0;
   std::size_t total_width_ = 0;
-};
-
-struct SparseEntry {
-  std::uint64_t slot_gap;
-  std::uint64_t code;
 };
 
 // Takes both codes from one load if they fit, which halves the chain of dependent loads.
@@ -224,12 +247,14 @@ void for_each_spawned_slot(ConstMaskSpan alive, ConstMaskSpan replaced, Visitor 
 
 void write_world_delta(const CodecPlan& plan, const World& previous, const World& world,
                        Bytes& output) {
-  thread_local SparseColumn sparse_column;
+  thread_local std::vector<SparseColumn::Entry> entries;
   thread_local Bytes buffer;
   const WorldLayout& layout = *plan.layout;
   buffer.resize(std::max(buffer.size(),
                          kMaxBytesPerEntry * (layout.word_count + layout.index_count +
                                               layout.viewer_capacity + plan.column_count + 1)));
+  entries.resize(std::max<std::size_t>(entries.size(), layout.index_count));
+  SparseColumn sparse_column(entries);
   BitCursor cursor(buffer.data());
   const BlockMasks all_replaced = write_identities(plan, previous, world, cursor);
   write_viewers(previous, world, cursor);
