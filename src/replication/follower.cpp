@@ -20,6 +20,7 @@ constexpr int kMaxBackoffExponent = 4;
 constexpr Duration kRedundantSliceInterval = 6ms;
 constexpr Duration kRedundancyTimeAfterLoss = 10s;
 constexpr int kMaxRedundantTickRate = 24;
+constexpr double kMinEarlyRepeatLoad = 0.6;
 constexpr Duration kMinSealedBacklog = 200ms;
 
 }  // namespace
@@ -91,6 +92,7 @@ bool Follower::should_probe_with_slice() const {
 }
 
 void Follower::send_probe(TimePoint now) {
+  early_repeat_time_ = kNever;
   if (phase_ != Phase::kStreaming) {
     state_->send(endpoint_, SeedQuery{}, kAnyRevision);
     record_send(now);
@@ -99,6 +101,15 @@ void Follower::send_probe(TimePoint now) {
   const LogOffset offset = acknowledged_offset_.value_or(sent_offset_);
   const std::size_t size = should_probe_with_slice() ? sent_offset_ - offset : 0;
   send_range({offset, size > kMaxSliceBytes ? kBulkSliceBytes : size}, {}, /*is_last=*/true, now);
+}
+
+// On a loaded worker, the encode that follows a tick outlasts kRedundantSliceInterval. A copy that
+// is sent in the tick's own task would share the frame's datagram.
+void Follower::schedule_early_repeat(TimePoint now) {
+  if (now < redundancy_end_time_ && state_->rank.get_load() >= kMinEarlyRepeatLoad &&
+      should_probe_with_slice()) {
+    early_repeat_time_ = now + 1us;
+  }
 }
 
 void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hints, bool is_last,
@@ -235,7 +246,7 @@ TimePoint Follower::get_probe_time() const {
       interval = std::min(interval, kRedundantSliceInterval);
     }
   }
-  return send_time_ + interval;
+  return std::min(send_time_ + interval, early_repeat_time_);
 }
 
 void Follower::handle_seed_ack(const SeedAckMessage& ack, TimePoint now) {

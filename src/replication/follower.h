@@ -40,6 +40,8 @@ class Follower {
   void send_new_slices(ByteSpan hints, TimePoint now);
   // Asks for an acknowledgement, and repeats the oldest unacknowledged slice.
   void send_probe(TimePoint now);
+  // Makes the next probe due at once, if the link loses messages and the worker is loaded.
+  void schedule_early_repeat(TimePoint now);
   // Runs the timers. If `is_awaited`, something waits for this follower's next acknowledgement, so
   // it is probed after a round trip instead of a heartbeat interval.
   void update(bool is_awaited, TimePoint now);
@@ -152,6 +154,7 @@ class Follower {
   std::uint64_t sequence_ = 0;
   std::vector<PendingRepair> pending_repairs_;  // Disjoint, by offset.
   std::uint64_t answered_sequence_ = 0;
+  TimePoint early_repeat_time_ = kNever;
   TimePoint redundancy_end_time_ = TimePoint::min();
 
   std::uint64_t timed_sequence_ = 0;  // The message whose round trip is being measured, or 0.

@@ -129,6 +129,9 @@ void Primary::append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, Tim
   ++state_.simulated_tick;
   for (Follower& follower : followers_) {
     follower.send_new_slices(hints, now);
+    if (state_.config.standbys.size() == 1 && followers_.is_listed(follower)) {
+      follower.schedule_early_repeat(now);
+    }
   }
 }
 

@@ -173,7 +173,9 @@ MatchTask ActiveStage::select_next_task(TimePoint timer_deadline) {
   const TimePoint now = context_.get_now();
   const TimePoint tick_time = pipeline_.get_next_tick_time();
   if (pipeline_.is_encode_pending()) {
-    return {Kind::kEncode, std::min(replica_.get_tick_time(runner_.get_tick()), now), tick_time};
+    // A frame that is due to be repeated must not wait for the encode.
+    return {replica_.get_next_deadline() <= now ? Kind::kTimeout : Kind::kEncode,
+            std::min(replica_.get_tick_time(runner_.get_tick()), now), tick_time};
   }
   const TimePoint deadline = std::min(timer_deadline, abort_deadline_);
   const MatchTask timeout{Kind::kTimeout, deadline, deadline};
