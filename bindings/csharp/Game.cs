@@ -35,5 +35,6 @@ namespace Tickwire
         public string PlayerId;
         public byte[] PlayerData;
         public bool IsSpectator;
+        public bool IsAi;
     }
 }

@@ -37,6 +37,7 @@ namespace Tickwire
         public ulong InputSequence;
         public ViewTime ViewTime;
         public int AgeTicks;
+        public int IsAi;
     }
 
     public struct MatchInfo
@@ -51,7 +52,7 @@ namespace Tickwire
 
     public static class NativeServer
     {
-        public const uint ServerApiVersion = 1;
+        public const uint ServerApiVersion = 2;
         public const uint NoPlayer = 0xffff;
         const string Library = "tickwire_server";
 
@@ -121,6 +122,12 @@ namespace Tickwire
             IntPtr server, uint player, out double milliseconds);
         [DllImport(Library)] public static extern Status tw_server_log(
             IntPtr server, LogLevel level, string message);
+        [DllImport(Library)] public static extern Status tw_server_set_ai_player_count(
+            IntPtr server, uint count);
+        [DllImport(Library)] public static extern Status tw_server_set_ai_input(
+            IntPtr server, uint player, int[] values, UIntPtr count);
+        [DllImport(Library)] public static extern Status tw_server_is_ai_player(
+            IntPtr server, uint player, out int isAi);
         [DllImport(Library)] public static extern Status tw_server_kick(IntPtr server, uint player);
         [DllImport(Library)] public static extern Status tw_server_finish(
             IntPtr server, byte[] bytes, UIntPtr size);

@@ -1,4 +1,5 @@
 using System;
+using System.Collections.Generic;
 using static Tickwire.Native;
 
 namespace Tickwire
@@ -26,6 +27,17 @@ namespace Tickwire
         public Field FindField(string typeName, string name) =>
             RequireFound(tw_schema_find_field(Handle, typeName, name, out Field field), field, "field",
                          $"{typeName}.{name}");
+
+        // Returns the elements of an array, which are read and written as other fields are.
+        public Field[] FindArray(string typeName, string name)
+        {
+            var elements = new List<Field> { FindField(typeName, $"{name}[0]") };
+            while (tw_schema_find_field(Handle, typeName, $"{name}[{elements.Count}]", out Field field) == Status.Ok)
+            {
+                elements.Add(field);
+            }
+            return elements.ToArray();
+        }
 
         public int FindInputField(string name) =>
             RequireFound(tw_schema_find_input_field(Handle, name, out int index), index, "input", name);

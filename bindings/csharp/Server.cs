@@ -115,6 +115,11 @@ namespace Tickwire
             Check(tw_server_emit_event(handle, eventType, audience, target, payload, GetLength(payload)));
         public double DrawRandom() => Check(tw_server_draw_random(handle, out double value), value);
         public void Log(LogLevel level, string message) => Check(tw_server_log(handle, level, message));
+        public void SetAiPlayerCount(uint count) => Check(tw_server_set_ai_player_count(handle, count));
+        public void SetAiInput(uint player, int[] values) =>
+            Check(tw_server_set_ai_input(handle, player, values, GetLength(values)));
+        public bool IsAiPlayer(uint player) =>
+            Check(tw_server_is_ai_player(handle, player, out int isAi), isAi) != 0;
         public void Kick(uint player) => Check(tw_server_kick(handle, player));
 
         public double? GetRoundTripTimeMs(uint player)
@@ -194,6 +199,7 @@ namespace Tickwire
                         PlayerId = Marshal.PtrToStringUTF8(call.PlayerId),
                         PlayerData = CopyBytes(call.Bytes, call.Size),
                         IsSpectator = call.IsSpectator != 0,
+                        IsAi = call.IsAi != 0,
                     });
                     break;
                 case CallKind.Input:

@@ -11,8 +11,6 @@ namespace Tickwire
 
     public abstract class WorldReader
     {
-        const int MaxFieldBytes = 63;
-
         // Arguments of the calls for one object, which so allocate nothing.
         internal readonly ObjectId[] SingleId = new ObjectId[1];
         internal readonly double[] SingleValue = new double[1];
@@ -47,9 +45,8 @@ namespace Tickwire
 
         public byte[] ReadBytes(Field field, ObjectId id)
         {
-            var bytes = new byte[MaxFieldBytes];
-            int size = ReadBytes(field, id, bytes);
-            Array.Resize(ref bytes, size);
+            var bytes = new byte[ReadBytes(field, id, null)];
+            ReadBytes(field, id, bytes);
             return bytes;
         }
 

@@ -71,6 +71,15 @@ class TickContext {
   // nothing in any other call. Exceeding kMaxCommandReplyBytes ends the match with an error.
   virtual void set_command_reply(std::string_view /*reply*/) {}
 
+  // Asks for `count` AI players from the next tick on. They get `handle_join`, `apply_input` and
+  // `handle_leave` as clients do. They take only free player seats, and a client that finds no free
+  // seat replaces one. Call it in every `step`, because a failover can lose one tick's call.
+  virtual void set_ai_player_count(std::size_t /*count*/) {}
+  // Sets the input of the AI player `player` for the next tick, and does nothing for another seat.
+  // The frame records it as a client's input, so choosing it need not be deterministic.
+  virtual void set_ai_input(PlayerIndex /*player*/, const Input& /*input*/) {}
+  [[nodiscard]] virtual bool is_ai_player(PlayerIndex /*player*/) const { return false; }
+
   // Removes a player or spectator at the end of this tick, and invalidates its existing tokens.
   virtual void kick(PlayerIndex player) = 0;
   // Ends the match with this tick. The backend fetches `result`, of at most kMaxResultBytes.
@@ -82,6 +91,7 @@ struct JoinInfo {
   std::string_view player_id;
   std::string_view player_data;  // From the connect token, as the backend issued it.
   bool is_spectator = false;
+  bool is_ai = false;  // An AI player has an empty id and no data.
 };
 
 enum class LeaveReason : std::uint8_t {

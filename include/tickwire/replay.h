@@ -37,6 +37,7 @@ struct ReplayPlayer {
   std::string player_id;
   bool is_spectator = false;
   bool is_connected = false;
+  bool is_ai = false;
 };
 
 // A command if `command` is set, and otherwise an input.

@@ -13,6 +13,9 @@
 
 namespace tickwire {
 
+inline constexpr std::size_t kMaxBytesFieldSize = 4096;
+inline constexpr std::size_t kMaxArrayLength = 1024;
+
 struct TypeId {
   std::uint8_t index = 0;
   auto operator<=>(const TypeId&) const = default;
@@ -33,9 +36,14 @@ struct Column {
 struct IntField : Column {};
 struct ReferenceField : Column {};
 struct BytesField : Column {
-  std::uint8_t max_size = 0;
+  std::uint16_t max_size = 0;
 };
 struct FloatField : Column {
+  FloatField() = default;
+  FloatField(Column column, float field_precision) : Column(column), precision(field_precision) {}
+
+  // With implicit padding, Clang 19 at -O1 can corrupt `precision` in a register.
+  std::uint16_t padding = 0;
   float precision = 0;
 
   [[nodiscard]] std::int32_t quantize(float value) const;
@@ -95,8 +103,8 @@ struct FieldInfo {
   FieldOptions options;
   Column column;
   std::uint8_t column_count = 1;
-  float precision = 0;        // kFloat.
-  std::uint8_t max_size = 0;  // kBytes.
+  float precision = 0;         // kFloat.
+  std::uint16_t max_size = 0;  // kBytes.
 };
 
 struct MotionInfo {
@@ -117,6 +125,16 @@ struct TypeInfo {
   std::optional<IntField> group_field;      // GroupId.
   std::optional<IntField> teleport_field;   // Counts calls of World::mark_teleported.
   std::optional<IntField> spawn_key_field;  // Owner-only; matches a predicted spawn.
+  std::optional<TypeId> parent{};           // Set for a page; see PagedFieldInfo.
+  std::vector<TypeId> pages{};
+};
+
+// An array, or a bytes field above 63 bytes. Its columns are in consecutive extra types, the pages,
+// whose names start with "$". A page has an object in each slot in which its parent type has one.
+struct PagedFieldInfo {
+  TypeId parent;
+  FieldInfo field;         // Of an array, it describes the first element, but has the array's name.
+  std::size_t length = 0;  // 0 for a bytes field.
 };
 
 struct InputFieldInfo {
@@ -134,9 +152,16 @@ class Schema {
   // Values are rounded to a multiple of `precision`; 0 stores all 32 bits of the float.
   FloatField add_float(TypeId type, std::string name, float precision, FieldOptions options = {});
   ReferenceField add_reference(TypeId type, std::string name, FieldOptions options = {});
-  // Holds up to `max_size` bytes, at most 63.
+  // Holds up to `max_size` bytes, at most kMaxBytesFieldSize.
   BytesField add_bytes(TypeId type, std::string name, std::size_t max_size,
                        FieldOptions options = {});
+  // These three return `length` fields, at most kMaxArrayLength, which are named "NAME[INDEX]".
+  std::vector<IntField> add_int_array(TypeId type, std::string name, std::size_t length,
+                                      FieldOptions options = {});
+  std::vector<FloatField> add_float_array(TypeId type, std::string name, std::size_t length,
+                                          float precision, FieldOptions options = {});
+  std::vector<ReferenceField> add_reference_array(TypeId type, std::string name, std::size_t length,
+                                                  FieldOptions options = {});
 
   // Declares that `position` integrates `velocity`. Both are integers or quantized floats.
   void add_motion(Column position, Column velocity, MotionOptions options = {});
@@ -149,18 +174,32 @@ class Schema {
 
   // Returns an error that names the type and field of the first mistake.
   Status validate() const;
-  // Covers everything that decoding depends on. Capacities are excluded: they vary by match.
+  // Covers everything that a saved World depends on. Capacities are excluded: they vary by match.
   [[nodiscard]] std::uint64_t compute_hash() const;
+  // The same without the fields that have Visibility::kServer. A client must have this hash.
+  [[nodiscard]] std::uint64_t compute_client_hash() const;
 
   [[nodiscard]] const std::vector<TypeInfo>& get_types() const { return types_; }
   [[nodiscard]] const TypeInfo& get_type(TypeId type) const { return types_[type.index]; }
   [[nodiscard]] const std::vector<InputFieldInfo>& get_input_fields() const { return inputs_; }
   [[nodiscard]] const std::vector<std::string>& get_event_names() const { return event_names_; }
+  [[nodiscard]] const std::vector<PagedFieldInfo>& get_paged_fields() const {
+    return paged_fields_;
+  }
+  // Returns the type of the objects that have the field of `column`.
+  [[nodiscard]] TypeId get_object_type(Column column) const {
+    return get_type(column.type).parent.value_or(column.type);
+  }
 
  private:
+  // Returns the column of each element, or the first column of a bytes field. Empty after a
+  // mistake.
+  std::vector<Column> add_paged_field(PagedFieldInfo paged);
+
   std::vector<TypeInfo> types_;
   std::vector<InputFieldInfo> inputs_;
   std::vector<std::string> event_names_;
+  std::vector<PagedFieldInfo> paged_fields_;
   Status first_error_;
 };
 

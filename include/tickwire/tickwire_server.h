@@ -13,7 +13,7 @@ extern "C" {
 #endif
 
 // Changes when a struct or a signature of this header changes.
-#define TW_SERVER_API_VERSION 1
+#define TW_SERVER_API_VERSION 2
 #define TW_NO_PLAYER 0xffff
 
 enum { TW_STOPPED = 7 };  // A tw_status: the node has ended this instance, so exit.
@@ -28,7 +28,7 @@ enum {
   TW_CALL_SAVE,     // Pass all state that is not in the world to tw_server_save.
   // The rest are tick calls, which may change the world. Only the primary gets them.
   TW_CALL_START,            // Populate the world of a new match.
-  TW_CALL_JOIN,             // player, player_id, is_spectator; `bytes` is the token's player data.
+  TW_CALL_JOIN,             // player, player_id, is_spectator, is_ai; `bytes` is the player data.
   TW_CALL_DISCONNECT,       // player
   TW_CALL_RECONNECT,        // player
   TW_CALL_LEAVE,            // player, leave_reason
@@ -69,6 +69,7 @@ typedef struct tw_call {
   uint64_t input_sequence;
   tw_view_time view_time;
   int32_t age_ticks;  // From `view_time.to_tick` to `tick`.
+  int32_t is_ai;
 } tw_call;
 
 // Must return normally. To report an error or an exception, call tw_server_fail.
@@ -174,6 +175,12 @@ TW_API tw_status tw_server_draw_random(tw_server* server, double* out_value);
 TW_API tw_status tw_server_get_round_trip_time(tw_server* server, uint32_t player, double* out_ms);
 // `level` is TW_LOG_*.
 TW_API tw_status tw_server_log(tw_server* server, int32_t level, const char* message);
+// Asks for `count` AI players from the next tick on. Call it in every TW_CALL_STEP.
+TW_API tw_status tw_server_set_ai_player_count(tw_server* server, uint32_t count);
+// Sets an AI player's input for the next tick. `count` must be the number of input fields.
+TW_API tw_status tw_server_set_ai_input(tw_server* server, uint32_t player, const int32_t* values,
+                                        size_t count);
+TW_API tw_status tw_server_is_ai_player(tw_server* server, uint32_t player, int32_t* out_is_ai);
 TW_API tw_status tw_server_kick(tw_server* server, uint32_t player);
 // Ends the match with this tick. `bytes` is its result.
 TW_API tw_status tw_server_finish(tw_server* server, const void* bytes, size_t size);

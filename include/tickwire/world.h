@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "tickwire/aligned_vector.h"
@@ -32,8 +33,11 @@ struct WorldLayout {
   std::size_t index_count = 0;
   std::size_t word_count = 0;
   std::size_t viewer_capacity = 0;  // Players plus spectators.
+  // The index in `ranges` of each page, and of its parent. See PagedFieldInfo.
+  std::vector<std::pair<std::uint8_t, std::uint8_t>> pages{};
 
-  // `capacities` has one entry per type. Fails if `schema` is invalid or a limit is exceeded.
+  // `capacities` has one entry per type; a page gets that of its parent. Fails if `schema` is
+  // invalid or a limit is exceeded.
   static Result<std::shared_ptr<const WorldLayout>> create(std::shared_ptr<const Schema> schema,
                                                            std::span<const std::size_t> capacities,
                                                            std::size_t viewer_capacity);
@@ -179,7 +183,7 @@ class World {
     const TypeRange& range = layout_->ranges[column.type.index];
     const std::size_t slot = id.index - range.first_index;
     if (slot >= range.stride || id.is_null()) [[unlikely]] {
-      fail_field_access(id, column);
+      return locate_paged_word(id, column);
     }
     return range.first_word + column.index * range.stride + slot;
   }
@@ -189,6 +193,10 @@ class World {
     }
   }
   [[noreturn]] static void fail_index(const char* name, std::size_t index, std::size_t count);
+  // Throws unless `column` is in a page of the type of `id`.
+  [[nodiscard]] std::size_t locate_paged_word(ObjectId id, Column column) const;
+  [[nodiscard]] std::size_t locate_bytes_word(ObjectId id, BytesField field,
+                                              std::size_t word) const;
   [[noreturn]] void fail_field_access(ObjectId id, Column column) const;
 
   std::shared_ptr<const WorldLayout> layout_;

@@ -34,7 +34,8 @@ Result<const FieldInfo*> select_field(const World& world, tw_field field, FieldK
   TICKWIRE_REQUIRE_POINTER(ids, count);
   Result<const FieldInfo*> info = select_field(world.get_schema(), field, kind);
   TICKWIRE_RETURN_IF_ERROR(info);
-  TICKWIRE_RETURN_IF_ERROR(check_objects(world, (*info)->column.type, ids, count));
+  TICKWIRE_RETURN_IF_ERROR(
+      check_objects(world, world.get_schema().get_object_type((*info)->column), ids, count));
   return info;
 }
 
@@ -94,7 +95,8 @@ Status read_numbers(const World& world, tw_field field, const tw_object_id* ids,
   TICKWIRE_REQUIRE_POINTER(out_values, count);
   const FieldInfo& info = **selected;
   const std::span<const std::int32_t> column = world.get_column(info.column);
-  const std::size_t first_index = world.get_range(info.column.type).first_index;
+  const std::size_t first_index =
+      world.get_range(world.get_schema().get_object_type(info.column)).first_index;
   std::transform(ids, ids + count, out_values, [&](tw_object_id id) {
     return decode_stored_value(info, column[id.index - first_index]);
   });

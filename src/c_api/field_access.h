@@ -9,15 +9,7 @@ namespace tickwire::c_api {
 inline tw_object_id to_c_id(ObjectId id) { return {id.index, id.generation}; }
 inline ObjectId from_c_id(tw_object_id id) { return {id.index, id.generation}; }
 
-// Zeroes the padding too. Without that, Clang 19 at -O1 can add the undefined padding of a
-// FloatField that is passed in a register to its precision.
-inline FloatField make_float_field(const FieldInfo& info) {
-  auto field = FloatField();
-  field.type = info.column.type;
-  field.index = info.column.index;
-  field.precision = info.precision;
-  return field;
-}
+inline FloatField make_float_field(const FieldInfo& info) { return {info.column, info.precision}; }
 
 Result<TypeId> select_type(const Schema& schema, uint32_t type_index);
 // `kind` is kInt for both kinds of numbers.

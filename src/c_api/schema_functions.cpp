@@ -125,9 +125,15 @@ tw_status tw_schema_find_field(const tw_schema* schema, const char* type_name,
   }
   tw_field field{};
   tw_status status = tw_schema_find_type(schema, type_name, &field.type_index);
-  if (status == TW_OK) {
-    status = find_name(schema->schema->get_types()[field.type_index].fields, field_name,
-                       field.field_index, &FieldInfo::name);
+  if (status != TW_OK) {
+    return status;
+  }
+  const std::vector<TypeInfo>& types = schema->schema->get_types();
+  const TypeInfo& type = types[field.type_index];
+  status = find_name(type.fields, field_name, field.field_index, &FieldInfo::name);
+  for (auto page = type.pages.begin(); status != TW_OK && page != type.pages.end(); ++page) {
+    field.type_index = page->index;
+    status = find_name(types[page->index].fields, field_name, field.field_index, &FieldInfo::name);
   }
   if (status == TW_OK) {
     *out_field = field;

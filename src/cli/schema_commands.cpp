@@ -32,12 +32,21 @@ Json describe_field(const FieldInfo& field) {
 
 Json describe_schema(const Schema& schema) {
   Json description{{"hash", fmt::format("{:016x}", schema.compute_hash())},
+                   {"client_hash", fmt::format("{:016x}", schema.compute_client_hash())},
                    {"types", Json::array()},
                    {"inputs", Json::array()},
                    {"events", schema.get_event_names()}};
   for (const TypeInfo& type : schema.get_types()) {
+    if (type.parent) {
+      continue;
+    }
     Json fields = Json::array();
     std::ranges::transform(type.fields, std::back_inserter(fields), describe_field);
+    for (const PagedFieldInfo& paged : schema.get_paged_fields()) {
+      if (&schema.get_type(paged.parent) == &type) {
+        fields.emplace_back(describe_field(paged.field))["length"] = paged.length;
+      }
+    }
     description["types"].push_back({{"name", type.name}, {"fields", std::move(fields)}});
   }
   for (const InputFieldInfo& input : schema.get_input_fields()) {
@@ -48,11 +57,14 @@ Json describe_schema(const Schema& schema) {
 
 void print_description(const Json& description) {
   const auto get_text = [](const Json& value) { return value.get<std::string>(); };
-  fmt::print("hash {}\n", get_text(description["hash"]));
+  fmt::print("hash {}\nclient hash {}\n", get_text(description["hash"]),
+             get_text(description["client_hash"]));
   for (const Json& type : description["types"]) {
     fmt::print("type {}\n", get_text(type["name"]));
     for (const Json& field : type["fields"]) {
-      fmt::print("  {:<24} {:<10} visible to {}{}\n", get_text(field["name"]),
+      const int length = field.value("length", 0);
+      fmt::print("  {:<24} {:<10} visible to {}{}\n",
+                 get_text(field["name"]) + (length > 0 ? fmt::format("[{}]", length) : ""),
                  get_text(field["kind"]), get_text(field["visibility"]),
                  field["predicted"].get<bool>() ? ", predicted" : "");
     }

@@ -223,7 +223,8 @@ Result<Client> Client::connect(ClientOptions options, std::string_view token, Ti
   TICKWIRE_RETURN_IF_ERROR(validate_options(options));
   Result<ConnectToken> parsed = parse_connect_token(token);
   TICKWIRE_RETURN_IF_ERROR(parsed);
-  if (const std::uint64_t hash = options.schema->compute_hash(); hash != parsed->schema_hash) {
+  if (const std::uint64_t hash = options.schema->compute_client_hash();
+      hash != parsed->schema_hash) {
     return make_error(StatusCode::kFailedPrecondition,
                       "schema mismatch: the client's schema has hash {:016x}, and the match's has "
                       "{:016x}; both must declare the same types, fields, inputs and events",

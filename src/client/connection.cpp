@@ -100,7 +100,7 @@ ClientConnection::ClientConnection(ConnectionConfig config, ConnectToken token,
   Implementation& self = *implementation_;
   self.keys = {.session_secret = token.session_secret, .nonce = entropy.draw_id()};
   const ConnectRequest request{.nonce = self.keys.nonce,
-                               .schema_hash = config.schema->compute_hash(),
+                               .schema_hash = config.schema->compute_client_hash(),
                                .build_hash = config.build.empty() ? 0 : hash_build(config.build)};
   self.handshake.emplace(std::move(token), request, now, config.connect_timeout);
   self.config = std::move(config);

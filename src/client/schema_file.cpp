@@ -7,7 +7,9 @@ namespace tickwire {
 namespace {
 
 constexpr std::string_view kMagic = "tickwire-schema\n";
-constexpr std::uint8_t kFormatVersion = 1;
+constexpr std::uint8_t kFormatVersion = 2;
+// Lacks the paged fields. A schema without one is written in it, so that older clients can read it.
+constexpr std::uint8_t kUnpagedFormatVersion = 1;
 constexpr std::size_t kMaxFileBytes = 1 << 20;
 
 // The file holds the arguments of the Schema::add_* calls, so that parsing repeats their checks.
@@ -16,7 +18,7 @@ struct FieldRecord {
   FieldKind kind = FieldKind::kInt;
   FieldOptions options;
   std::uint32_t precision_bits = 0;
-  std::uint8_t max_size = 0;
+  std::uint16_t max_size = 0;
   TICKWIRE_FIELDS(name, kind, options.visibility, options.predicted, options.wrap_bits,
                   precision_bits, max_size)
 };
@@ -44,6 +46,14 @@ struct InputRecord {
   TICKWIRE_FIELDS(info.name, info.min, info.max)
 };
 
+struct PagedFieldRecord {
+  std::uint8_t parent = 0;
+  std::uint8_t first_page = 0;
+  FieldRecord field;
+  std::size_t length = 0;
+  TICKWIRE_FIELDS(parent, first_page, field, length)
+};
+
 struct SchemaRecord {
   std::uint64_t hash = 0;
   std::vector<TypeRecord> types;
@@ -52,12 +62,16 @@ struct SchemaRecord {
   TICKWIRE_FIELDS(hash, types, inputs, event_names)
 };
 
+FieldRecord make_field_record(const FieldInfo& field) {
+  return {field.name, field.kind, field.options, std::bit_cast<std::uint32_t>(field.precision),
+          field.max_size};
+}
+
 TypeRecord make_type_record(const TypeInfo& type) {
   TypeRecord record{type.name, type.options};
   for (const FieldInfo& field : type.fields) {
     if (!field.name.starts_with('$')) {
-      record.fields.push_back({field.name, field.kind, field.options,
-                               std::bit_cast<std::uint32_t>(field.precision), field.max_size});
+      record.fields.push_back(make_field_record(field));
     }
   }
   for (const MotionInfo& motion : type.motions) {
@@ -88,6 +102,22 @@ bool add_field(Schema& schema, TypeId type, const FieldRecord& field) {
   return field.kind <= FieldKind::kBytes && field.options.visibility <= Visibility::kServer;
 }
 
+bool add_paged_field(Schema& schema, const PagedFieldRecord& record) {
+  const TypeId type{record.parent};
+  const FieldRecord& field = record.field;
+  if (field.kind == FieldKind::kInt) {
+    schema.add_int_array(type, field.name, record.length, field.options);
+  } else if (field.kind == FieldKind::kFloat) {
+    schema.add_float_array(type, field.name, record.length,
+                           std::bit_cast<float>(field.precision_bits), field.options);
+  } else if (field.kind == FieldKind::kReference) {
+    schema.add_reference_array(type, field.name, record.length, field.options);
+  } else {
+    return add_field(schema, type, field);
+  }
+  return field.options.visibility <= Visibility::kServer;
+}
+
 bool add_type(Schema& schema, const TypeRecord& record) {
   const TypeId type = schema.add_type(record.name, record.options);
   for (const FieldRecord& field : record.fields) {
@@ -109,16 +139,27 @@ bool add_type(Schema& schema, const TypeRecord& record) {
   return true;
 }
 
-Result<Schema> build_schema(ByteSpan body) {
+Result<Schema> build_schema(ByteReader& reader, bool has_paged_fields) {
   const Status corrupt(StatusCode::kInvalidArgument, "the schema file is truncated or corrupt");
   SchemaRecord record;
-  if (!deserialize(body, record)) {
+  std::vector<PagedFieldRecord> paged_fields;
+  read_values(reader, record);
+  if (has_paged_fields) {
+    read_values(reader, paged_fields);
+  }
+  if (!reader.is_complete()) {
     return corrupt;
   }
   Schema schema;
+  auto paged = paged_fields.begin();
   for (const TypeRecord& type : record.types) {
     if (!add_type(schema, type)) {
       return corrupt;
+    }
+    for (; paged != paged_fields.end() && paged->first_page == schema.get_types().size(); ++paged) {
+      if (!add_paged_field(schema, *paged)) {
+        return corrupt;
+      }
     }
   }
   for (const InputRecord& input : record.inputs) {
@@ -138,7 +179,14 @@ Result<Schema> build_schema(ByteSpan body) {
 Bytes encode_schema_file(const Schema& schema) {
   SchemaRecord record{.hash = schema.compute_hash(), .event_names = schema.get_event_names()};
   for (const TypeInfo& type : schema.get_types()) {
-    record.types.push_back(make_type_record(type));
+    if (!type.parent) {
+      record.types.push_back(make_type_record(type));
+    }
+  }
+  std::vector<PagedFieldRecord> paged_fields;
+  for (const auto& [parent, field, length] : schema.get_paged_fields()) {
+    paged_fields.push_back(
+        {parent.index, field.column.type.index, make_field_record(field), length});
   }
   for (const InputFieldInfo& input : schema.get_input_fields()) {
     record.inputs.push_back({input});
@@ -146,7 +194,11 @@ Bytes encode_schema_file(const Schema& schema) {
   const ByteSpan magic = to_byte_span(kMagic);
   Bytes bytes(magic.begin(), magic.end());
   ByteWriter writer(bytes);
-  write_values(writer, kFormatVersion, record);
+  if (paged_fields.empty()) {
+    write_values(writer, kUnpagedFormatVersion, record);
+  } else {
+    write_values(writer, kFormatVersion, record, paged_fields);
+  }
   return bytes;
 }
 
@@ -160,12 +212,13 @@ Result<Schema> parse_schema_file(ByteSpan bytes) {
     return Status(StatusCode::kInvalidArgument,
                   "this is not a schema file; write one with the server's `schema --output FILE`");
   }
-  if (const auto version = reader.read_fixed<std::uint8_t>(); version != kFormatVersion) {
+  const auto version = reader.read_fixed<std::uint8_t>();
+  if (version < kUnpagedFormatVersion || version > kFormatVersion) {
     return make_error(StatusCode::kInvalidArgument,
-                      "the schema file has format version {}; expected {}", version,
-                      kFormatVersion);
+                      "the schema file has format version {}; expected {} or {}", version,
+                      kUnpagedFormatVersion, kFormatVersion);
   }
-  return build_schema(reader.get_remaining());
+  return build_schema(reader, version != kUnpagedFormatVersion);
 }
 
 }  // namespace tickwire

@@ -186,6 +186,7 @@ void RandomFrameSource::fill_frame(const Match& match, Frame& frame) {
           {player, static_cast<std::uint16_t>((frame.tick + player) % 300)});
     }
   }
+  match.add_ai_players(frame);
 }
 
 std::optional<SeatChange::Kind> RandomFrameSource::draw_seat_change(SeatState state) {

@@ -145,7 +145,7 @@ void read_round_trips(ByteReader& reader, Frame& frame) {
 }
 
 bool is_valid_seat_change(const SeatChange& change) {
-  return change.kind <= SeatChange::Kind::kLeave &&
+  return change.kind <= SeatChange::Kind::kAiJoin &&
          change.leave_reason <= LeaveReason::kCrashedGame &&
          change.player_id.size() <= kMaxIdentifierBytes &&
          change.player_data.size() <= kMaxPlayerDataBytes;

@@ -35,6 +35,7 @@ struct SeatChange {
     kDisconnect,  // The seat is kept.
     kReconnect,   // The seat's session is back.
     kLeave,       // Frees the seat.
+    kAiJoin,      // An AI player, which has no session, takes a free seat.
   };
 
   Kind kind = Kind::kJoin;

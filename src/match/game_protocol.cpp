@@ -39,11 +39,12 @@ GameTraits get_game_traits(const MatchSetup& setup, const Schema& schema) {
 }
 
 void write_tick_outputs(ByteWriter& writer, const Frame& frame, const ViewerMask& read_round_trips,
-                        ByteSpan saved_state, const Selection& selection) {
+                        ByteSpan saved_state, const Selection& selection,
+                        const AiRequests& ai_requests) {
   const StateChange& change = frame.state_change;
   write_values(writer, frame.is_last, frame.result, frame.command_receipts, change.random_state,
                change.prior_event_counts, change.kicked_players, read_round_trips, saved_state,
-               selection, !frame.events.empty());
+               selection, ai_requests, !frame.events.empty());
   if (!frame.events.empty()) {
     write_frame_events(writer, frame);
   }
@@ -59,7 +60,8 @@ Status read_tick_outputs(ByteSpan body, TickOutputs& outputs) {
   read_values(reader, frame.is_last, frame.result);
   read_bounded_vector(reader, frame.command_receipts, kMaxEventsPerTick);
   read_values(reader, change.random_state, change.prior_event_counts, change.kicked_players,
-              outputs.read_round_trips, outputs.saved_state, outputs.selection, has_events);
+              outputs.read_round_trips, outputs.saved_state, outputs.selection, outputs.ai_requests,
+              has_events);
   if (has_events) {
     read_frame_events(reader, /*has_group_members=*/true, frame);
   }

@@ -4,13 +4,14 @@
 
 #include <variant>
 
+#include "match/ai_players.h"
 #include "match/frame.h"
 #include "match/game_log.h"
 #include "match/match_spec.h"
 
 namespace tickwire {
 
-inline constexpr std::uint32_t kGameProtocolVersion = 1;
+inline constexpr std::uint32_t kGameProtocolVersion = 2;
 inline constexpr std::size_t kMaxGameMessageBytes = std::size_t{512} << 20;
 
 // The first request. Creates the instance, and is answered with GameTraits.
@@ -92,12 +93,14 @@ struct TickOutputs {
   ViewerMask read_round_trips{};  // The players whose round trip the game has read.
   Bytes saved_state;              // The output of Game::save, if it was requested.
   Selection selection;            // On a primary with a custom rule, for the occupied seats.
-  ByteSpan world;                 // The arrays of WorldAccess::get_arrays, concatenated.
+  AiRequests ai_requests;
+  ByteSpan world;  // The arrays of WorldAccess::get_arrays, concatenated.
 };
 
 // Appends the encoding of TickOutputs, except that the world must follow it.
 void write_tick_outputs(ByteWriter& writer, const Frame& frame, const ViewerMask& read_round_trips,
-                        ByteSpan saved_state, const Selection& selection);
+                        ByteSpan saved_state, const Selection& selection,
+                        const AiRequests& ai_requests);
 // Returns kInternal if `body` is malformed or exceeds a limit. `outputs.world` points into it.
 Status read_tick_outputs(ByteSpan body, TickOutputs& outputs);
 

@@ -111,7 +111,8 @@ void GameServer::write_outputs(bool needs_saved_state, const ViewerMask& viewers
   select_objects(state_->world, viewers);
   ByteWriter writer(body_);
   write_tick_outputs(writer, simulation_->get_outputs(), simulation_->get_read_round_trips(),
-                     needs_saved_state ? simulation_->save_game() : ByteSpan(), selection_);
+                     needs_saved_state ? simulation_->save_game() : ByteSpan(), selection_,
+                     state_->ai_requests);
   appends_world_ = true;
 }
 

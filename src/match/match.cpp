@@ -143,6 +143,10 @@ Status Match::run_step(Step step) {
   return error_;
 }
 
+void Match::add_ai_players(Frame& frame) const {
+  tickwire::add_ai_players(parts_->state.ai_requests, get_seat_table(), frame);
+}
+
 void Match::prepare_frame(Frame& frame) const {
   check(frame.tick == get_tick() + 1 && !is_over(), "the frame does not follow the match's tick");
   frame.first_event = get_event_log().get_next_sequence();

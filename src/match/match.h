@@ -37,6 +37,9 @@ class Match {
                                                MatchSetup setup, TickOutputs& outputs);
   ~Match();
 
+  // Adds the seat changes and inputs that the game has requested for its AI players in the last
+  // tick. Call it once for a new frame, after those of the clients have been added.
+  void add_ai_players(Frame& frame) const;
   // The primary's step. Requires `frame.tick == get_tick() + 1` and a match that is not over.
   // First normalizes the frame: drops the seat changes that do not fit their seat and the inputs of
   // free seats, sorts inputs by player, and clamps input values and view times. Then simulates and

@@ -53,6 +53,7 @@ Status MatchState::load_section(ByteSpan section, Tick tick) {
     read_values(reader, kicks);
   }
   seats.set_kicks(std::move(kicks));
+  ai_requests.clear();
   if (!reader.is_complete() || world.get_tick() != tick) {
     return make_error(StatusCode::kDataLoss, "the checkpoint of tick {} has a malformed state",
                       tick);

@@ -1,6 +1,7 @@
 // The replicated state of a match, and the operations on it that need no game.
 #pragma once
 
+#include "match/ai_players.h"
 #include "match/checkpoint.h"
 #include "match/command_table.h"
 #include "match/private_state.h"
@@ -55,6 +56,7 @@ struct MatchState {
   // True if `private_state` is of the last tick, as it also is after some input frames.
   bool has_saved_state = false;
   PrivateState private_state;
+  AiRequests ai_requests;  // Of the last tick, if a game of this replica has run it.
   EventTerms event_terms;
   std::optional<MatchAbort> abort;
 };

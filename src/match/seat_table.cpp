@@ -18,9 +18,8 @@ constexpr TokenId kEvictedExpiryKey = [] {
   return id;
 }();
 
-std::size_t count_occupied(std::span<const Seat> seats) {
-  return seats.size() -
-         static_cast<std::size_t>(std::ranges::count(seats, SeatState::kFree, &Seat::state));
+std::size_t count_clients(std::span<const Seat> seats) {
+  return static_cast<std::size_t>(std::ranges::count_if(seats, &Seat::has_client));
 }
 
 // Returns the state after a change, or nullopt if the change is not possible in `state`.
@@ -32,7 +31,9 @@ std::optional<SeatState> find_next_state(SeatState state, SeatChange::Kind kind)
     case SeatChange::Kind::kJoin:
       return require(state == SeatState::kFree, SeatState::kConnected);
     case SeatChange::Kind::kRejoin:
-      return require(state != SeatState::kFree, SeatState::kConnected);
+      return require(state != SeatState::kFree && state != SeatState::kAi, SeatState::kConnected);
+    case SeatChange::Kind::kAiJoin:
+      return require(state == SeatState::kFree, SeatState::kAi);
     case SeatChange::Kind::kDisconnect:
       return require(state == SeatState::kConnected, SeatState::kDisconnected);
     case SeatChange::Kind::kReconnect:
@@ -50,7 +51,7 @@ SeatTable::SeatTable(std::size_t player_capacity, std::size_t spectator_capacity
 
 std::optional<PlayerIndex> SeatTable::find_player(std::string_view player_id) const {
   const auto seat = std::ranges::find_if(seats_, [&](const Seat& candidate) {
-    return candidate.state != SeatState::kFree && candidate.player_id == player_id;
+    return candidate.has_client() && candidate.player_id == player_id;
   });
   if (seat == seats_.end()) {
     return std::nullopt;
@@ -61,7 +62,7 @@ std::optional<PlayerIndex> SeatTable::find_player(std::string_view player_id) co
 ViewerMask SeatTable::select_occupied_seats(Tick tick) const {
   ViewerMask viewers{};
   for (std::size_t index = 0; index < seats_.size(); ++index) {
-    if (seats_[index].state != SeatState::kFree && seats_[index].session_tick <= tick) {
+    if (seats_[index].has_client() && seats_[index].session_tick <= tick) {
       add_viewer(viewers, index);
     }
   }
@@ -69,11 +70,11 @@ ViewerMask SeatTable::select_occupied_seats(Tick tick) const {
 }
 
 std::size_t SeatTable::count_players() const {
-  return count_occupied(get_seats().first(player_capacity_));
+  return count_clients(get_seats().first(player_capacity_));
 }
 
 std::size_t SeatTable::count_spectators() const {
-  return count_occupied(get_seats().subspan(player_capacity_));
+  return count_clients(get_seats().subspan(player_capacity_));
 }
 
 bool SeatTable::is_token_used(const TokenId& token_id) const {
@@ -100,13 +101,15 @@ bool SeatTable::apply_change(const SeatChange& change, FramePosition position,
       return false;
     }
     seat = Seat{.player_id = change.player_id};
+  } else if (change.kind == SeatChange::Kind::kAiJoin) {
+    seat = {};
   }
   if (change.kind == SeatChange::Kind::kJoin || change.kind == SeatChange::Kind::kRejoin) {
     start_session(seat, change, position.tick, next_event);
   }
   if (change.kind == SeatChange::Kind::kLeave) {
     seat.leave_reason = change.leave_reason;
-    if (change.leave_reason == LeaveReason::kKicked) {
+    if (change.leave_reason == LeaveReason::kKicked && seat.has_client()) {
       record_kick(seat.player_id, position);
     }
   }
@@ -167,7 +170,7 @@ void SeatTable::load(ByteReader& reader) {
   const std::size_t seat_count = seats_.size();
   read_values(reader, seats_, used_token_expiries_, change_count_);
   const bool has_valid_states = std::ranges::all_of(seats_, [](const Seat& seat) {
-    return seat.state <= SeatState::kDisconnected && seat.leave_reason <= LeaveReason::kCrashedGame;
+    return seat.state <= SeatState::kAi && seat.leave_reason <= LeaveReason::kCrashedGame;
   });
   if (seats_.size() != seat_count || !has_valid_states) {
     seats_.assign(seat_count, {});

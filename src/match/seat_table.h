@@ -11,7 +11,7 @@
 
 namespace tickwire {
 
-enum class SeatState : std::uint8_t { kFree, kConnected, kDisconnected };
+enum class SeatState : std::uint8_t { kFree, kConnected, kDisconnected, kAi };
 
 // A free seat keeps the fields of its last holder.
 struct Seat {
@@ -27,6 +27,10 @@ struct Seat {
   InputSequence first_input_sequence = 1;
   EventSequence first_event = 1;
 
+  // True if a client holds the seat, even a disconnected one.
+  [[nodiscard]] bool has_client() const {
+    return state == SeatState::kConnected || state == SeatState::kDisconnected;
+  }
   TICKWIRE_FIELDS(state, player_id, session, session_tick, state_tick, leave_reason,
                   next_input_sequence, first_input_sequence, first_event)
   bool operator==(const Seat&) const = default;
@@ -55,14 +59,18 @@ class SeatTable {
   [[nodiscard]] bool is_occupied(PlayerIndex player) const {
     return player < seats_.size() && seats_[player].state != SeatState::kFree;
   }
+  [[nodiscard]] bool is_ai(PlayerIndex player) const {
+    return player < seats_.size() && seats_[player].state == SeatState::kAi;
+  }
   [[nodiscard]] bool is_spectator(PlayerIndex player) const { return player >= player_capacity_; }
   // Returns the occupied seat of `player_id`.
   [[nodiscard]] std::optional<PlayerIndex> find_player(std::string_view player_id) const;
-  // These count occupied seats.
-  // Returns the occupied seats whose session had started by `tick`.
+  // Returns the seats of clients whose session had started by `tick`.
   [[nodiscard]] ViewerMask select_occupied_seats(Tick tick) const;
+  // These two count the seats of clients.
   [[nodiscard]] std::size_t count_players() const;
   [[nodiscard]] std::size_t count_spectators() const;
+  [[nodiscard]] bool has_had_client() const { return !used_token_expiries_.empty(); }
   // True if a join or rejoin has presented the token. A record outlives the token's expiry.
   [[nodiscard]] bool is_token_used(const TokenId& token_id) const;
   // True if the record of a token that expires at `expiry_time` may have been evicted. Such a token

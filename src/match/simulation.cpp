@@ -93,6 +93,7 @@ void Simulation::begin_tick(const Frame& frame, bool is_primary) {
   outputs_.reset(frame.tick, frame.term);
   outputs_.first_event = frame.first_event;
   kicked_players_.clear();
+  state_.ai_requests.clear();
   error_ = {};
 }
 
@@ -116,11 +117,12 @@ bool Simulation::change_seat(const SeatChange& change) {
   Game& game = *setup_.game;
   switch (change.kind) {
     case SeatChange::Kind::kJoin:
+    case SeatChange::Kind::kAiJoin:
       // A kick of the seat's previous holder must not hit the new one.
       std::erase(kicked_players_, player);
       set_executing_player(player);
-      game.handle_join(
-          *this, {player, change.player_id, change.player_data, state_.seats.is_spectator(player)});
+      game.handle_join(*this, {player, change.player_id, change.player_data,
+                               state_.seats.is_spectator(player), is_ai_player(player)});
       set_executing_player(kNoPlayer);
       // Not earlier, because the first call of a tick must see the world that the last tick left.
       expire_spawn_keys(state_.world, player, /*sequence=*/0);
@@ -199,7 +201,7 @@ void Simulation::run_inputs(std::span<const FrameInput> inputs) {
       run_input(inputs.front());
     }
     if (!has_input && player < player_capacity &&
-        state_.seats.get_seat(player).state == SeatState::kConnected) {
+        (state_.seats.get_seat(player).state == SeatState::kConnected || is_ai_player(player))) {
       setup_.game->handle_missing_input(*this, player);
     }
   }
@@ -308,6 +310,12 @@ void Simulation::set_command_reply(std::string_view reply) {
                              reply.size(), kMaxCommandReplyBytes));
   } else {
     outputs_.command_receipts.back().reply = reply;
+  }
+}
+
+void Simulation::set_ai_input(PlayerIndex player, const Input& input) {
+  if (is_ai_player(player)) {
+    state_.ai_requests.inputs.push_back({player, input});
   }
 }
 

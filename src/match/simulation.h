@@ -74,6 +74,11 @@ class Simulation final : public TickContext {
   [[nodiscard]] std::optional<float> rewind(ViewTime time, ObjectId id,
                                             FloatField field) const override;
   void set_command_reply(std::string_view reply) override;
+  void set_ai_player_count(std::size_t count) override { state_.ai_requests.player_count = count; }
+  void set_ai_input(PlayerIndex player, const Input& input) override;
+  [[nodiscard]] bool is_ai_player(PlayerIndex player) const override {
+    return state_.seats.is_ai(player);
+  }
   void kick(PlayerIndex player) override;
   void finish(std::string result) override;
 

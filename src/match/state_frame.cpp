@@ -64,6 +64,7 @@ void StateFrameCodec::record_full_state(Frame& frame) const {
 Status StateFrameCodec::apply_change(const Frame& frame) {
   const StateChange& change = frame.state_change;
   WorldAccess::set_tick(state_.world, frame.tick);
+  state_.ai_requests.clear();
   if (!apply_seat_changes(frame)) {
     return make_mismatch_error(frame, "seat changes and inputs");
   }
@@ -142,6 +143,7 @@ Status StateFrameCodec::apply_outputs(Frame& frame, const TickOutputs& outputs) 
   if (!WorldAccess::assign_arrays(state_.world, outputs.world)) {
     return make_invalid_response_error("World");
   }
+  state_.ai_requests = outputs.ai_requests;
   state_.random = Random(change.random_state);
   state_.seal_world();
   return {};

@@ -5,6 +5,18 @@
 
 namespace tickwire {
 
+inline constexpr std::size_t kMaxInlineBytesSize = 63;
+inline constexpr std::size_t kPageColumnCount =
+    kMaxColumnsPerType - 2;  // Leaves $owner and $group.
+
+// A bytes field holds the value's size in this many bytes, and then its content.
+[[nodiscard]] inline std::size_t get_size_prefix_bytes(std::size_t max_size) {
+  return max_size <= kMaxInlineBytesSize ? 1 : 2;
+}
+[[nodiscard]] inline std::size_t count_bytes_columns(std::size_t max_size) {
+  return (get_size_prefix_bytes(max_size) + max_size + 3) / 4;
+}
+
 // Returns the field that `column` belongs to, or null if it is not a column of `type`.
 [[nodiscard]] inline const FieldInfo* find_field(const TypeInfo& type, Column column) {
   for (const FieldInfo& field : type.fields) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "world/pages.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "world/radius_selector.cpp"
 #include <hwy/foreach_target.h>
@@ -195,6 +197,7 @@ void RadiusSelector::select_view_objects(PlayerIndex viewer, MaskSpan mask) cons
       grid_.world->contains(avatar)) {
     set_bit(mask, avatar.index);
   }
+  copy_mask_to_pages(grid_.world->get_layout(), mask);
 }
 
 }  // namespace tickwire

@@ -1,18 +1,14 @@
 #include "tickwire/schema.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <limits>
 
 #include "common/error.h"
-#include "common/serialization.h"
 #include "world/fields.h"
 
 namespace tickwire {
 namespace {
 
-constexpr std::size_t kMaxBytesFieldSize = 63;
 constexpr std::size_t kMaxEventTypeCount = 4096;
 
 template <class... Arguments>
@@ -62,22 +58,44 @@ void add_built_in_fields(TypeInfo& info, TypeId type) {
   }
 }
 
-void hash_type(ByteWriter& writer, const TypeInfo& type) {
-  const TypeOptions& options = type.options;
-  write_values(writer, type.name, options.always_relevant, options.has_owner, options.has_group,
-               options.can_teleport, options.predicted_spawn, type.fields.size(),
-               type.motions.size(), type.position.size());
-  for (const FieldInfo& field : type.fields) {
-    write_values(writer, field.name, field.kind, field.options.visibility, field.options.wrap_bits,
-                 double{field.precision}, field.max_size);
+Status validate_paged_field(const std::vector<TypeInfo>& types, const PagedFieldInfo& paged,
+                            std::size_t column_count) {
+  const FieldInfo& field = paged.field;
+  if (paged.parent.index >= types.size() || types[paged.parent.index].parent) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "field \"{}\": type index {} is not in this schema", field.name,
+                      paged.parent.index);
   }
-  for (const MotionInfo& motion : type.motions) {
-    write_values(writer, motion.position.index, motion.velocity.index, motion.options.numerator,
-                 motion.options.denominator, motion.options.acceleration);
+  const auto make_field_error = [&](std::string_view problem) {
+    return make_error(StatusCode::kInvalidArgument, R"(type "{}", field "{}": {})",
+                      types[paged.parent.index].name, field.name, problem);
+  };
+  if (field.name.empty() || field.name.starts_with('$')) {
+    return make_field_error(R"(the name must not be empty or start with "$")");
   }
-  for (const Column axis : type.position) {
-    write_values(writer, axis.index);
+  if (field.kind != FieldKind::kBytes && (paged.length == 0 || paged.length > kMaxArrayLength)) {
+    return make_field_error(
+        fmt::format("length ({}) must be from 1 to {}", paged.length, kMaxArrayLength));
   }
+  if (field.options.predicted) {
+    return make_field_error("an array or a bytes field above 63 bytes cannot be predicted");
+  }
+  const std::size_t page_count = (column_count + kPageColumnCount - 1) / kPageColumnCount;
+  if (types.size() + page_count > kMaxTypeCount) {
+    return make_field_error(
+        fmt::format("it needs {} types for its pages, but only {} of {} are left", page_count,
+                    kMaxTypeCount - types.size(), kMaxTypeCount));
+  }
+  return {};
+}
+
+template <class Field, class... Arguments>
+std::vector<Field> make_fields(const std::vector<Column>& columns, std::size_t length,
+                               Arguments... arguments) {
+  std::vector<Field> fields(std::min(length, kMaxArrayLength));
+  std::ranges::transform(columns, fields.begin(),
+                         [&](Column column) { return Field{column, arguments...}; });
+  return fields;
 }
 
 }  // namespace
@@ -122,15 +140,77 @@ ReferenceField Schema::add_reference(TypeId type, std::string name, FieldOptions
 
 BytesField Schema::add_bytes(TypeId type, std::string name, std::size_t max_size,
                              FieldOptions options) {
-  if ((max_size == 0 || max_size > kMaxBytesFieldSize) && type.index < types_.size()) {
+  const auto size = static_cast<std::uint16_t>(std::min(max_size, kMaxBytesFieldSize));
+  if ((max_size == 0 || max_size > size) && type.index < types_.size()) {
     record_error(first_error_, R"(type "{}", field "{}": max_size ({}) must be from 1 to {})",
                  get_type(type).name, name, max_size, kMaxBytesFieldSize);
   }
   FieldInfo field{std::move(name), FieldKind::kBytes, options};
-  const auto size = static_cast<std::uint8_t>(std::min(max_size, kMaxBytesFieldSize));
   field.max_size = size;
-  field.column_count = static_cast<std::uint8_t>(size / 4 + 1);  // One byte holds the size.
+  if (size > kMaxInlineBytesSize) {
+    return make_fields<BytesField>(add_paged_field({type, std::move(field)}), 1, size).front();
+  }
+  field.column_count = static_cast<std::uint8_t>(count_bytes_columns(size));
   return {add_field(types_, first_error_, type, std::move(field)), size};
+}
+
+std::vector<IntField> Schema::add_int_array(TypeId type, std::string name, std::size_t length,
+                                            FieldOptions options) {
+  return make_fields<IntField>(
+      add_paged_field({type, {std::move(name), FieldKind::kInt, options}, length}), length);
+}
+
+std::vector<FloatField> Schema::add_float_array(TypeId type, std::string name, std::size_t length,
+                                                float precision, FieldOptions options) {
+  FieldInfo field{std::move(name), FieldKind::kFloat, options};
+  field.precision = precision;
+  return make_fields<FloatField>(add_paged_field({type, std::move(field), length}), length,
+                                 precision);
+}
+
+std::vector<ReferenceField> Schema::add_reference_array(TypeId type, std::string name,
+                                                        std::size_t length, FieldOptions options) {
+  return make_fields<ReferenceField>(
+      add_paged_field({type, {std::move(name), FieldKind::kReference, options}, length}), length);
+}
+
+std::vector<Column> Schema::add_paged_field(PagedFieldInfo paged) {
+  const FieldInfo& field = paged.field;
+  const bool is_bytes = field.kind == FieldKind::kBytes;
+  const std::size_t column_count = is_bytes ? count_bytes_columns(field.max_size) : paged.length;
+  if (const Status status = validate_paged_field(types_, paged, column_count); !status.is_ok()) {
+    record_error(first_error_, "{}", status.get_message());
+    return {};
+  }
+  const TypeOptions parent = get_type(paged.parent).options;
+  std::vector<Column> columns;
+  for (std::size_t first = 0; first < column_count; first += kPageColumnCount) {
+    const TypeId page = add_type(
+        fmt::format("${}.{}.{}", get_type(paged.parent).name, field.name, first / kPageColumnCount),
+        {.capacity = parent.capacity,
+         .has_owner = parent.has_owner,
+         .has_group = parent.has_group,
+         .omitted_from_prediction = parent.omitted_from_prediction});
+    types_[paged.parent.index].pages.push_back(page);
+    TypeInfo& info = types_.back();
+    info.parent = paged.parent;
+    const std::size_t end = std::min(first + kPageColumnCount, column_count);
+    for (std::size_t index = first; index < end; ++index) {
+      FieldInfo part = field;
+      if (!is_bytes) {
+        part.name = fmt::format("{}[{}]", field.name, index);
+        columns.push_back(append_field(info, page, std::move(part)));
+      } else if (index == first) {
+        part = first == 0 ? part : FieldInfo{"$continuation", FieldKind::kInt, field.options};
+        part.column_count = static_cast<std::uint8_t>(end - first);
+        columns.push_back(append_field(info, page, std::move(part)));
+      }
+    }
+  }
+  paged.field.column = columns.front();
+  paged_fields_.push_back(std::move(paged));
+  columns.resize(is_bytes ? 1 : columns.size());
+  return columns;
 }
 
 void Schema::add_motion(Column position, Column velocity, MotionOptions options) {
@@ -175,19 +255,6 @@ EventType Schema::add_event(std::string name) {
   }
   event_names_.push_back(std::move(name));
   return {static_cast<std::uint16_t>(event_names_.size() - 1)};
-}
-
-std::uint64_t Schema::compute_hash() const {
-  Bytes bytes;
-  ByteWriter writer(bytes);
-  write_values(writer, types_.size(), inputs_.size(), event_names_);
-  for (const TypeInfo& type : types_) {
-    hash_type(writer, type);
-  }
-  for (const InputFieldInfo& input : inputs_) {
-    write_values(writer, input.name, input.min, input.max);
-  }
-  return XXH3_64bits(bytes.data(), bytes.size());
 }
 
 }  // namespace tickwire

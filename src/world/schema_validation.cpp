@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <set>
 
 #include "common/error.h"
@@ -105,8 +106,14 @@ Status validate_motion(const Schema& schema, const TypeInfo& type, const MotionI
 }
 
 Status validate_type(const Schema& schema, const TypeInfo& type) {
-  TICKWIRE_RETURN_IF_ERROR(
-      validate_names(type.fields, fmt::format("type \"{}\", field", type.name)));
+  std::vector<std::string> names;
+  std::ranges::transform(type.fields, std::back_inserter(names), &FieldInfo::name);
+  for (const PagedFieldInfo& paged : schema.get_paged_fields()) {
+    if (&schema.get_type(paged.parent) == &type) {
+      names.push_back(paged.field.name);
+    }
+  }
+  TICKWIRE_RETURN_IF_ERROR(validate_names(names, fmt::format("type \"{}\", field", type.name)));
   for (const FieldInfo& field : type.fields) {
     TICKWIRE_RETURN_IF_ERROR(validate_field(type, field));
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "world/bit_set.h"
+#include "world/pages.h"
 #include "world/world_access.h"
 
 namespace tickwire {
@@ -58,6 +59,7 @@ void select_view_objects(const World& world, const RelevanceRule& rule, PlayerIn
   if (const ObjectId avatar = world.get_viewer(viewer).avatar; world.contains(avatar)) {
     mask.set(avatar.index);
   }
+  copy_mask_to_pages(world.get_layout(), words);
 }
 
 void project_view(const World& world, const RelevanceRule& rule, PlayerIndex viewer, World& view) {

@@ -12,9 +12,6 @@
 namespace tickwire {
 namespace {
 
-// A bytes field packs its size and then its content into consecutive columns.
-using PackedBytes = std::array<char, 64>;
-
 constexpr std::uint16_t kMaxGeneration = 0xffff;  // Generation 0 is the null handle.
 
 constexpr std::string_view kNullIdMessage =
@@ -88,14 +85,22 @@ Status validate_capacities(const Schema& schema, std::span<const std::size_t> ca
 }  // namespace
 
 Result<std::shared_ptr<const WorldLayout>> WorldLayout::create(
-    std::shared_ptr<const Schema> schema, std::span<const std::size_t> capacities,
+    std::shared_ptr<const Schema> schema, std::span<const std::size_t> declared_capacities,
     std::size_t viewer_capacity) {
   if (schema == nullptr) {
     return make_error(StatusCode::kInvalidArgument, "schema is null");
   }
   TICKWIRE_RETURN_IF_ERROR(schema->validate());
-  TICKWIRE_RETURN_IF_ERROR(validate_capacities(*schema, capacities, viewer_capacity));
   WorldLayout layout{.schema = std::move(schema), .viewer_capacity = viewer_capacity};
+  std::vector capacities(declared_capacities.begin(), declared_capacities.end());
+  const std::vector<TypeInfo>& types = layout.schema->get_types();
+  for (std::size_t index = 0; index < std::min(types.size(), capacities.size()); ++index) {
+    if (const std::optional<TypeId>& parent = types[index].parent) {
+      capacities[index] = capacities[parent->index];
+      layout.pages.emplace_back(static_cast<std::uint8_t>(index), parent->index);
+    }
+  }
+  TICKWIRE_RETURN_IF_ERROR(validate_capacities(*layout.schema, capacities, viewer_capacity));
   for (std::size_t index = 0; index < capacities.size(); ++index) {
     const TypeId type{static_cast<std::uint8_t>(index)};
     const std::size_t stride = (capacities[index] + 63) / 64 * 64;
@@ -123,9 +128,14 @@ ObjectId World::spawn(TypeId type) {
   if (slot == range.capacity) {
     return {};
   }
-  for (std::size_t column = 0; column < get_schema().get_type(type).column_count; ++column) {
-    words_[range.first_word + column * range.stride + slot] = 0;
-  }
+  const auto clear_slot = [&](TypeId part) {
+    const std::size_t first_word = get_range(part).first_word + slot;
+    for (std::size_t column = 0; column < get_schema().get_type(part).column_count; ++column) {
+      words_[first_word + column * range.stride] = 0;
+    }
+  };
+  clear_slot(type);
+  std::ranges::for_each(get_schema().get_type(type).pages, clear_slot);
   const std::size_t index = range.first_index + slot;
   alive_.set(index);
   ++generations_[index];
@@ -151,14 +161,31 @@ void World::set(ObjectId id, ReferenceField field, ObjectId target) {
   words_[locate_word(id, field)] = target.is_null() ? 0 : std::bit_cast<std::int32_t>(target);
 }
 
-std::string World::get(ObjectId id, BytesField field) const {
-  PackedBytes packed{};
-  const std::size_t first_word = locate_word(id, field);
-  for (std::size_t column = 0; column <= field.max_size / 4U; ++column) {
-    std::memcpy(&packed[column * 4], &words_[first_word + column * get_range(field.type).stride],
-                4);
+std::size_t World::locate_paged_word(ObjectId id, Column column) const {
+  if (id.is_null() || get_schema().get_type(column.type).parent != get_type(id)) {
+    fail_field_access(id, column);
   }
-  return {&packed[1], std::min(static_cast<std::uint8_t>(packed[0]), field.max_size)};
+  return locate_column(column) + get_slot(id);
+}
+
+// The pages of a field are consecutive types with the same built-in columns.
+std::size_t World::locate_bytes_word(ObjectId id, BytesField field, std::size_t word) const {
+  const std::size_t slot = locate_word(id, field) - locate_column(field);
+  return slot +
+         locate_column({{static_cast<std::uint8_t>(field.type.index + word / kPageColumnCount)},
+                        static_cast<std::uint8_t>(field.index + word % kPageColumnCount)});
+}
+
+std::string World::get(ObjectId id, BytesField field) const {
+  const std::size_t prefix_size = get_size_prefix_bytes(field.max_size);
+  const auto first_word = static_cast<std::uint32_t>(words_[locate_word(id, field)]);
+  const std::size_t size =
+      std::min<std::size_t>(first_word % (1U << 8 * prefix_size), field.max_size);
+  std::string packed((prefix_size + size + 3) / 4 * 4, '\0');
+  for (std::size_t word = 0; word < packed.size() / 4; ++word) {
+    std::memcpy(&packed[word * 4], &words_[locate_bytes_word(id, field, word)], 4);
+  }
+  return packed.substr(prefix_size, size);
 }
 
 void World::set(ObjectId id, BytesField field, std::string_view value) {
@@ -167,12 +194,14 @@ void World::set(ObjectId id, BytesField field, std::string_view value) {
                                        describe_column(get_schema(), field), value.size(),
                                        field.max_size));
   }
-  PackedBytes packed{static_cast<char>(value.size())};
-  value.copy(&packed[1], value.size());
-  const std::size_t first_word = locate_word(id, field);
-  for (std::size_t column = 0; column <= field.max_size / 4U; ++column) {
-    std::memcpy(&words_[first_word + column * get_range(field.type).stride], &packed[column * 4],
-                4);
+  const std::size_t word_count = count_bytes_columns(field.max_size);
+  std::array<char, kMaxBytesFieldSize + 4> packed;
+  std::fill_n(packed.begin(), word_count * 4, 0);
+  packed[0] = static_cast<char>(value.size());
+  packed[1] = static_cast<char>(value.size() >> 8);
+  value.copy(&packed[get_size_prefix_bytes(field.max_size)], value.size());
+  for (std::size_t word = 0; word < word_count; ++word) {
+    std::memcpy(&words_[locate_bytes_word(id, field, word)], &packed[word * 4], 4);
   }
 }
 

@@ -11,6 +11,7 @@
 
 #include "common/error.h"
 #include "world/bit_set.h"
+#include "world/pages.h"
 #include "world/wrapped_fields.h"
 
 namespace tickwire {
@@ -66,6 +67,25 @@ void clear_free_slots(std::uint64_t alive, std::span<std::int32_t> words, std::s
   }
 }
 
+// Gives each page the objects, generations, owners and groups of its parent.
+void update_pages(World& world) {
+  const WorldLayout& layout = world.get_layout();
+  copy_mask_to_pages(layout, WorldAccess::get_alive_mask(world).get_words());
+  const std::span generations = WorldAccess::get_generations(world);
+  for (const auto& [page, parent] : layout.pages) {
+    const TypeRange& range = layout.ranges[parent];
+    std::ranges::copy(generations.subspan(range.first_index, range.stride),
+                      generations.subspan(layout.ranges[page].first_index).begin());
+    for (const auto member : {&TypeInfo::owner_field, &TypeInfo::group_field}) {
+      const std::optional<IntField>& source = layout.schema->get_type({parent}).*member;
+      const std::optional<IntField>& destination = layout.schema->get_type({page}).*member;
+      if (source && destination) {
+        std::ranges::copy(world.get_column(*source), world.get_column(*destination).begin());
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::array<ByteSpan, 4> WorldAccess::get_arrays(const World& world) {
@@ -92,6 +112,7 @@ bool WorldAccess::assign_arrays(World& world, ByteSpan bytes) {
 }
 
 void WorldAccess::canonicalize(World& world) {
+  update_pages(world);
   TypeId type_id;
   for (const TypeInfo& type : world.get_schema().get_types()) {
     const TypeRange& range = world.get_range(type_id);

@@ -15,7 +15,7 @@ TEST(ScenarioOptionsTest, InvalidApplicationIsRefusedBeforeTheFileIsRead) {
   EXPECT_THAT(get_error(), HasSubstr("Application::create_bot"));
 
   const auto schema = std::make_shared<Schema>();
-  schema->add_bytes(schema->add_type("tank"), "name", 100);
+  schema->add_bytes(schema->add_type("tank"), "name", 5000);
   application.game.schema = schema;
   EXPECT_THAT(get_error(), HasSubstr(R"(type "tank", field "name")"));
 

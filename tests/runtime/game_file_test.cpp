@@ -29,6 +29,8 @@ fields = [
   { name = "speed" },
   { name = "target", kind = "reference", visibility = "owner" },
   { name = "label", kind = "bytes", max_size = 9, visibility = "group" },
+  { name = "loads", kind = "float", precision = 2, length = 70 },
+  { name = "log", kind = "bytes", max_size = 1024 },
 ]
 [[types]]
 name = "shot"
@@ -47,6 +49,8 @@ Bytes encode_expected_schema() {
   schema.add_motion(x, schema.add_int(ship, "speed"), {.denominator = 60, .acceleration = -2});
   schema.add_reference(ship, "target", {.visibility = Visibility::kOwner});
   schema.add_bytes(ship, "label", 9, {.visibility = Visibility::kGroup});
+  schema.add_float_array(ship, "loads", 70, 2);
+  schema.add_bytes(ship, "log", 1024);
   schema.add_type("shot", {.capacity = 7,
                            .always_relevant = true,
                            .predicted_spawn = true,

@@ -67,7 +67,7 @@ class SessionCluster {
     return {.match_id = spec.match_id,
             .player_id = std::move(player_id),
             .build = game.build,
-            .schema_hash = game.schema->compute_hash(),
+            .schema_hash = game.schema->compute_client_hash(),
             .issue_time = wall_time,
             .expiry_time = wall_time + 60s,
             .issue_term = term,

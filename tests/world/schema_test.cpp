@@ -7,6 +7,7 @@
 #include <set>
 
 #include "tickwire/parameters.h"
+#include "tickwire/world.h"
 
 namespace tickwire {
 namespace {
@@ -44,7 +45,19 @@ TEST(SchemaTest, EachErrorIsReportedWithItsTypeAndField) {
       {[](auto& s) { s.schema.add_float(s.ship, "z", 1, {.wrap_bits = 8}); },
        "requires an integer field"},
       {[](auto& s) { s.schema.add_float(s.ship, "z", -1); }, R"(field "z": precision (-1))"},
-      {[](auto& s) { s.schema.add_bytes(s.ship, "z", 64); }, R"(field "z": max_size (64))"},
+      {[](auto& s) { s.schema.add_bytes(s.ship, "z", 4097); }, R"(field "z": max_size (4097))"},
+      {[](auto& s) { s.schema.add_bytes(s.ship, "x", 64); }, R"(field "x": the name is declared)"},
+      {[](auto& s) { s.schema.add_int_array(s.ship, "z", 0); }, R"(field "z": length (0))"},
+      {[](auto& s) { s.schema.add_int_array(s.ship, "z", 1025); }, R"(field "z": length (1025))"},
+      {[](auto& s) { s.schema.add_int_array(TypeId{9}, "z", 1); }, R"(field "z": type index 9)"},
+      {[](auto& s) { s.schema.add_int_array(s.ship, "z", 1, {.predicted = true}); },
+       "cannot be predicted"},
+      {[](auto& s) {
+         for (const char* name : {"a", "b", "c", "d"}) {
+           s.schema.add_bytes(s.ship, name, 4096);
+         }
+       },
+       R"(field "d": it needs 17 types for its pages, but only 12 of 64 are left)"},
       {[](auto& s) { s.schema.add_motion(s.x, s.x); },
        R"(field "x": add_motion names the field twice)"},
       {[](auto& s) { s.schema.add_motion(s.x, s.y, {.denominator = 0}); }, "denominator (0)"},
@@ -61,6 +74,28 @@ TEST(SchemaTest, EachErrorIsReportedWithItsTypeAndField) {
   EXPECT_TRUE(ShipSchema([](auto&) {}).schema.validate().is_ok());
   for (const auto& [edit, expected_message] : cases) {
     EXPECT_THAT(ShipSchema(edit).schema.validate().get_message(), HasSubstr(expected_message));
+  }
+}
+
+TEST(SchemaTest, BytesFieldsHoldEverySizeUpToTheirLimit) {
+  for (const std::size_t max_size : {1, 63, 64, 246, 247, 4096}) {
+    const auto schema = std::make_shared<Schema>();
+    const TypeId type = schema->add_type("sign", {.has_group = true});
+    const BytesField text = schema->add_bytes(type, "text", max_size);
+    const IntField neighbour = schema->add_int_array(type, "numbers", 1).front();
+    World world(
+        *WorldLayout::create(schema, std::vector<std::size_t>(schema->get_types().size(), 2), 1));
+    const ObjectId other = world.spawn(type);
+    const ObjectId id = world.spawn(type);
+    std::string value;
+    for (; value.size() <= max_size; value.push_back(static_cast<char>(value.size() * 7))) {
+      world.set(id, text, value);
+      ASSERT_EQ(world.get(id, text), value);
+    }
+    EXPECT_THROW(world.set(id, text, value), std::logic_error);
+    EXPECT_THROW(world.set({}, neighbour, 1), std::logic_error);
+    EXPECT_EQ(world.get(id, neighbour), 0);
+    EXPECT_EQ(world.get(other, text), "");
   }
 }
 

@@ -184,6 +184,16 @@ TICKWIRE_GODOT_FUNCTION(get_round_trip_time, [](tw_server* server, std::uint32_t
 TICKWIRE_GODOT_FUNCTION(log, [](tw_server* server, std::int32_t level, const std::string& message) {
   call_server(tw_server_log, server, level, message.c_str());
 })
+TICKWIRE_GODOT_FUNCTION(set_ai_player_count, kForwarder<tw_server_set_ai_player_count>)
+TICKWIRE_GODOT_FUNCTION(set_ai_input, [](tw_server* server, std::uint32_t player,
+                                         const std::vector<std::int32_t>& values) {
+  call_server(tw_server_set_ai_input, server, player, values.data(), values.size());
+})
+TICKWIRE_GODOT_FUNCTION(is_ai_player, [](tw_server* server, std::uint32_t player) {
+  std::int32_t is_ai = 0;
+  call_server(tw_server_is_ai_player, server, player, &is_ai);
+  return is_ai;
+})
 TICKWIRE_GODOT_FUNCTION(kick, kForwarder<tw_server_kick>)
 
 }  // namespace tickwire::godot

@@ -366,6 +366,41 @@ tw_status tw_server_log(tw_server* server, int32_t level, const char* message) {
   });
 }
 
+tw_status tw_server_set_ai_player_count(tw_server* server, uint32_t count) {
+  return use_context(server, [&](TickContext& context) -> Status {
+    context.set_ai_player_count(count);
+    return {};
+  });
+}
+
+tw_status tw_server_set_ai_input(tw_server* server, uint32_t player, const int32_t* values,
+                                 size_t count) {
+  return use_context(server, [&](TickContext& context) -> Status {
+    TICKWIRE_REQUIRE_POINTER(values, count);
+    if (player >= kMaxPlayerCount || !context.is_ai_player(static_cast<PlayerIndex>(player))) {
+      return make_error(StatusCode::kInvalidArgument, "player ({}) is not an AI player", player);
+    }
+    if (const size_t field_count = server->game.schema->get_input_fields().size();
+        count != field_count) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "count ({}) must be the number of input fields, {}", count, field_count);
+    }
+    Input input;
+    std::copy_n(values, count, input.values.begin());
+    context.set_ai_input(static_cast<PlayerIndex>(player), input);
+    return {};
+  });
+}
+
+tw_status tw_server_is_ai_player(tw_server* server, uint32_t player, int32_t* out_is_ai) {
+  return use_context(server, [&](TickContext& context) -> Status {
+    TICKWIRE_REQUIRE_POINTER(out_is_ai);
+    TICKWIRE_RETURN_IF_ERROR(check_player(context.get_world(), player));
+    *out_is_ai = context.is_ai_player(static_cast<PlayerIndex>(player)) ? 1 : 0;
+    return {};
+  });
+}
+
 tw_status tw_server_kick(tw_server* server, uint32_t player) {
   return use_context(server, [&](TickContext& context) -> Status {
     TICKWIRE_RETURN_IF_ERROR(check_player(context.get_world(), player));

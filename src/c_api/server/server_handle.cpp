@@ -37,7 +37,9 @@ class EngineGame final : public Game {
     }
     const std::string player_id(join.player_id);
     run_player_call(context, TW_CALL_JOIN, join.player,
-                    add_bytes({.player_id = player_id.c_str(), .is_spectator = join.is_spectator},
+                    add_bytes({.player_id = player_id.c_str(),
+                               .is_spectator = join.is_spectator,
+                               .is_ai = join.is_ai},
                               to_byte_span(join.player_data)));
   }
   void handle_disconnect(TickContext& context, PlayerIndex player) override {

@@ -12,10 +12,13 @@ class FieldBlender {
   FieldBlender(const RenderFrame& frame, const FieldInfo& field)
       : frame_(frame),
         field_(field),
-        first_index_(frame.to.get_range(field.column.type).first_index),
+        first_index_(
+            frame.to.get_range(frame.to.get_schema().get_object_type(field.column)).first_index),
         from_values_(frame.from.get_column(field.column)),
         to_values_(frame.to.get_column(field.column)) {
-    if (const auto& teleport = frame.to.get_schema().get_type(field.column.type).teleport_field) {
+    const Schema& schema = frame.to.get_schema();
+    if (const auto& teleport =
+            schema.get_type(schema.get_object_type(field.column)).teleport_field) {
       from_teleport_counts_ = frame.from.get_column(*teleport);
       to_teleport_counts_ = frame.to.get_column(*teleport);
     }

@@ -12,11 +12,23 @@ class DecoderChanges final : public ViewChanges {
  public:
   explicit DecoderChanges(const SnapshotDecoder& decoder) : decoder_(decoder) {}
   [[nodiscard]] std::span<const ViewChange> get_list() const override {
-    return decoder_.get_changes();
+    const World& view = *decoder_.get_newest_view();
+    if (view.get_layout().pages.empty()) {
+      return decoder_.get_changes();
+    }
+    if (!changes_without_pages_) {
+      std::ranges::copy_if(decoder_.get_changes(),
+                           std::back_inserter(changes_without_pages_.emplace()),
+                           [&](const ViewChange& change) {
+                             return !view.get_schema().get_type(view.get_type(change.id)).parent;
+                           });
+    }
+    return *changes_without_pages_;
   }
 
  private:
   const SnapshotDecoder& decoder_;
+  mutable std::optional<std::vector<ViewChange>> changes_without_pages_;
 };
 
 // Enough for the baselines that are in flight at any supported round trip.

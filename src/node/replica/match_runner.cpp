@@ -9,7 +9,7 @@ namespace tickwire {
 
 bool is_match_unused(const Match& match, Tick tick) {
   const MatchSpec& spec = match.get_spec();
-  return match.get_seat_table().get_change_count() == 0 &&
+  return !match.get_seat_table().has_had_client() &&
          !match.get_command_table().has_applied_command() &&
          tick >= static_cast<Tick>(kUnusedMatchTimeout / 1s * spec.tick_rate) &&
          is_generated_match_id(spec.match_id);
@@ -40,6 +40,7 @@ void MatchRunner::fill_frame(Frame& frame) {
   sessions_.fill_frame(frame, context_.get_now());
   frame.has_end_request |= frame.seat_changes.empty() && frame.backend_commands.empty() &&
                            is_match_unused(*match_, frame.tick);
+  match_->add_ai_players(frame);
   match_->prepare_frame(frame);
 }
 

@@ -14,6 +14,7 @@ struct WorkerContext : ServiceContext {
                 WorkerIo& worker_io, TimePoint now)
       : ServiceContext(std::move(worker_options), game_definition, worker_io, now),
         schema_hash(game.schema->compute_hash()),
+        client_schema_hash(game.schema->compute_client_hash()),
         io(worker_io),
         background(io) {}
 
@@ -26,6 +27,7 @@ struct WorkerContext : ServiceContext {
   }
 
   std::uint64_t schema_hash;
+  std::uint64_t client_schema_hash;
   WorkerIo& io;  // The same object as ServiceContext::io.
   BackgroundDispatcher background;
   // By the id of a game process: polls it.

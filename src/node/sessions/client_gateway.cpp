@@ -139,7 +139,7 @@ DatagramFault handle_client_data(GatewayState& state, const Address& source,
 GatewayState::GatewayState(const GameDefinition& game_definition,
                            std::shared_ptr<const Keyring> cluster_keys, WorkerIo& worker_io)
     : game(game_definition),
-      schema_hash(game.schema->compute_hash()),
+      schema_hash(game.schema->compute_client_hash()),
       keyring(std::move(cluster_keys)),
       io(worker_io),
       referrals(io),

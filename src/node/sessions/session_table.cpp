@@ -33,17 +33,29 @@ bool has_seat_change(const Frame& frame, PlayerIndex player) {
          frame.seat_changes.end();
 }
 
-// Returns a seat of the given role that is free and that `frame` does not change.
-std::optional<PlayerIndex> find_free_seat(const SeatTable& seats, const Frame& frame,
-                                          bool is_spectator) {
+// Returns a seat of the given role that has `state` and that `frame` does not change.
+std::optional<PlayerIndex> find_seat(const SeatTable& seats, const Frame& frame, bool is_spectator,
+                                     SeatState state) {
   for (std::size_t index = 0; index < seats.get_seats().size(); ++index) {
     const auto player = static_cast<PlayerIndex>(index);
-    if (seats.is_spectator(player) == is_spectator && !seats.is_occupied(player) &&
+    if (seats.is_spectator(player) == is_spectator && seats.get_seat(player).state == state &&
         !has_seat_change(frame, player)) {
       return player;
     }
   }
   return std::nullopt;
+}
+
+// Returns a free seat, or else that of an AI player, whose leave it adds to `frame`.
+std::optional<PlayerIndex> allocate_seat(const SeatTable& seats, Frame& frame, bool is_spectator) {
+  if (const auto player = find_seat(seats, frame, is_spectator, SeatState::kFree)) {
+    return player;
+  }
+  const auto player = find_seat(seats, frame, is_spectator, SeatState::kAi);
+  if (player) {
+    frame.seat_changes.push_back({.kind = Kind::kLeave, .player = *player});
+  }
+  return player;
 }
 
 }  // namespace
@@ -330,7 +342,7 @@ void SessionTable::fill_frame(Frame& frame, TimePoint now) {
   add_joins(frame);
   for (std::size_t index = 0; index < sessions_.size(); ++index) {
     const auto player = static_cast<PlayerIndex>(index);
-    if (!context_.seats.is_occupied(player) || has_seat_change(frame, player)) {
+    if (!context_.seats.get_seat(player).has_client() || has_seat_change(frame, player)) {
       continue;
     }
     if (std::optional<SeatChange> change = plan_seat_change(player, now)) {
@@ -354,8 +366,8 @@ void SessionTable::add_joins(Frame& frame) {
     is_considered = true;
     const std::optional<PlayerIndex> player =
         is_rejoin ? context_.seats.find_player(request.claims.player_id)
-                  : find_free_seat(context_.seats, frame, request.claims.is_spectator);
-    if (!player || has_seat_change(frame, *player)) {
+                  : allocate_seat(context_.seats, frame, request.claims.is_spectator);
+    if (!player || (is_rejoin && has_seat_change(frame, *player))) {
       continue;
     }
     SeatChange& change = frame.seat_changes.emplace_back(
@@ -418,7 +430,7 @@ void SessionTable::create_sessions(TimePoint now) {
   for (std::size_t index = 0; index < join_ticks_.size(); ++index) {
     const auto player = static_cast<PlayerIndex>(index);
     const Seat& seat = context_.seats.get_seat(player);
-    const bool is_occupied = seat.state != SeatState::kFree;
+    const bool is_occupied = seat.has_client();
     if (is_occupied && join_ticks_[player] == seat.session_tick) {
       continue;
     }
@@ -437,7 +449,7 @@ void SessionTable::create_sessions(TimePoint now) {
     }
     // The game can remove a player in the tick of its join, or just before this replica's seed.
     const bool is_removed =
-        !is_occupied && join_ticks_[player] != seat.session_tick &&
+        !is_occupied && seat.session_tick != 0 && join_ticks_[player] != seat.session_tick &&
         (seat.leave_reason == LeaveReason::kKicked ||
          seat.leave_reason == LeaveReason::kCrashedGame) &&
         context_.match.get_tick() - seat.state_tick < context_.count_ticks(kSeatGracePeriod);

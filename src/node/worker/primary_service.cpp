@@ -84,7 +84,7 @@ ControlResponse issue_token(const IssueTokenRequest& request, const Replica& rep
                            .player_data = request.player_data,
                            .is_spectator = request.is_spectator,
                            .build = config.build,
-                           .schema_hash = context.schema_hash,
+                           .schema_hash = context.client_schema_hash,
                            .issue_time = now,
                            .expiry_time = now + request.lifetime,
                            .incarnation = config.incarnation,

@@ -84,7 +84,7 @@ std::vector<ReplayPlayer> Replay::list_players() const {
   for (const Seat& seat : table.get_seats()) {
     if (seat.state != SeatState::kFree) {
       players.push_back({player, seat.player_id, table.is_spectator(player),
-                         seat.state == SeatState::kConnected});
+                         seat.state == SeatState::kConnected, table.is_ai(player)});
     }
     ++player;
   }

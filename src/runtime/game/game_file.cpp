@@ -172,19 +172,39 @@ class GameFileReader {
     table.visit_choice("kind", kind, kKindNames);
     table.visit_choice("visibility", options.visibility, kVisibilityNames);
     table.visit_flag("predicted", options.predicted);
+    int length = 0;  // Not an array.
+    if (kind != FieldKind::kBytes) {
+      table.visit_number("length", length, 1, kMaxArrayLength);
+    }
+    double precision = 0;
     if (kind == FieldKind::kInt) {
       table.visit_number("wrap_bits", options.wrap_bits, 0, INT32_MAX);
-      schema_.add_int(type_, std::move(name), options);
     } else if (kind == FieldKind::kFloat) {
-      double precision = 0;
       table.visit_number("precision", precision, 0, kMaxNumber);
-      schema_.add_float(type_, std::move(name), static_cast<float>(precision), options);
-    } else if (kind == FieldKind::kReference) {
-      schema_.add_reference(type_, std::move(name), options);
-    } else {
+    }
+    if (kind == FieldKind::kBytes) {
       int max_size = 0;
       table.visit_number("max_size", max_size, 0, INT32_MAX);
       schema_.add_bytes(type_, std::move(name), max_size, options);
+    } else if (length > 0) {
+      add_array(kind, std::move(name), length, static_cast<float>(precision), options);
+    } else if (kind == FieldKind::kInt) {
+      schema_.add_int(type_, std::move(name), options);
+    } else if (kind == FieldKind::kFloat) {
+      schema_.add_float(type_, std::move(name), static_cast<float>(precision), options);
+    } else {
+      schema_.add_reference(type_, std::move(name), options);
+    }
+  }
+
+  void add_array(FieldKind kind, std::string name, std::size_t length, float precision,
+                 FieldOptions options) {
+    if (kind == FieldKind::kInt) {
+      schema_.add_int_array(type_, std::move(name), length, options);
+    } else if (kind == FieldKind::kFloat) {
+      schema_.add_float_array(type_, std::move(name), length, precision, options);
+    } else {
+      schema_.add_reference_array(type_, std::move(name), length, options);
     }
   }
 

@@ -24,7 +24,7 @@ void SessionTracker::record_tick(const Match& match, const Frame* frame) {
       end_session(index);
     }
     // The game can kick a player in the tick of its join.
-    if (!index && (seat.state != SeatState::kFree || (seat.session_tick == tick && tick != 0))) {
+    if (!index && (seat.has_client() || (seat.session_tick == tick && tick != 0))) {
       index = sessions_.size();
       sessions_.push_back({.seat = seat, .player = static_cast<PlayerIndex>(player)});
     }
@@ -35,6 +35,9 @@ void SessionTracker::record_tick(const Match& match, const Frame* frame) {
   }
 
   for (const FrameInput& entry : frame != nullptr ? frame->inputs : std::span<const FrameInput>()) {
+    if (!session_indices_[entry.player]) {
+      continue;  // An AI player.
+    }
     ReplayedSession& session = sessions_[*session_indices_[entry.player]];
     session.inputs[entry.sequence - session.seat.first_input_sequence] = {
         entry.command ? hash_command(*entry.command) : hash_input(entry.input), tick};

@@ -60,6 +60,15 @@ func get_round_trip_time_ms(player):
 func log_message(level, message: String) -> void:
 	_library.run("log", [_handle, level, message])
 
+func set_ai_player_count(count) -> void:
+	_library.run("set_ai_player_count", [_handle, count])
+
+func set_ai_input(player, values: Array) -> void:
+	_library.run("set_ai_input", [_handle, player, values])
+
+func is_ai_player(player) -> bool:
+	return _library.run("is_ai_player", [_handle, player]) == 1
+
 func kick(player) -> void:
 	_library.run("kick", [_handle, player])
 
