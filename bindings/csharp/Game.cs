@@ -23,6 +23,15 @@ namespace Tickwire
         // Call Server.Finish here to supply a result.
         public virtual void HandleEndRequest(Server server) { }
 
+        // For Server.RequestLevel, on every replica. Called once per tick until it returns true, so
+        // start an asynchronous load and poll it. An exception fails only this load.
+        public virtual bool PreloadLevel(Server server, ulong levelId, string name) => true;
+        // Each preload ends with one of these two. SetLevel also precedes Restore.
+        public virtual void SetLevel(Server server, ulong levelId, string name) { }
+        public virtual void DiscardLevel(Server server, ulong levelId) { }
+        // `error` is null if every replica has loaded the level, which is then set.
+        public virtual void HandleLevelOutcome(Server server, string name, string error) { }
+
         // Returns all state that is not in the world, or null. It runs after every tick.
         public virtual byte[] Save() => null;
         // Continues the match from the world, which is read-only here, and from the output of Save.

@@ -7,7 +7,8 @@ namespace Tickwire
     public enum CallKind
     {
         Load, Restore, Save, Start, Join, Disconnect, Reconnect, Leave, BackendCommand, Input,
-        MissingInput, PlayerCommand, Step, EndRequest,
+        MissingInput, PlayerCommand, Step, EndRequest, LevelOutcome, PreloadLevel, SetLevel,
+        DiscardLevel,
     }
 
     public enum LeaveReason { Quit, TimedOut, Kicked, CrashedGame }
@@ -38,6 +39,8 @@ namespace Tickwire
         public ViewTime ViewTime;
         public int AgeTicks;
         public int IsAi;
+        public ulong LevelId;
+        public IntPtr LevelName;
     }
 
     public struct MatchInfo
@@ -128,6 +131,9 @@ namespace Tickwire
             IntPtr server, uint player, int[] values, UIntPtr count);
         [DllImport(Library)] public static extern Status tw_server_is_ai_player(
             IntPtr server, uint player, out int isAi);
+        [DllImport(Library)] public static extern Status tw_server_request_level(
+            IntPtr server, string name);
+        [DllImport(Library)] public static extern Status tw_server_complete_preload(IntPtr server);
         [DllImport(Library)] public static extern Status tw_server_kick(IntPtr server, uint player);
         [DllImport(Library)] public static extern Status tw_server_finish(
             IntPtr server, byte[] bytes, UIntPtr size);

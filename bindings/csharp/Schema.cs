@@ -32,7 +32,8 @@ namespace Tickwire
         public Field[] FindArray(string typeName, string name)
         {
             var elements = new List<Field> { FindField(typeName, $"{name}[0]") };
-            while (tw_schema_find_field(Handle, typeName, $"{name}[{elements.Count}]", out Field field) == Status.Ok)
+            Field field;
+            while (tw_schema_find_field(Handle, typeName, $"{name}[{elements.Count}]", out field) == Status.Ok)
             {
                 elements.Add(field);
             }

@@ -17,6 +17,7 @@ namespace Tickwire
         readonly int[] inputValues;
         IntPtr handle;
         Game game;
+        bool isInTickCall;
 
         public Server()
         {
@@ -115,6 +116,13 @@ namespace Tickwire
             Check(tw_server_emit_event(handle, eventType, audience, target, payload, GetLength(payload)));
         public double DrawRandom() => Check(tw_server_draw_random(handle, out double value), value);
         public void Log(LogLevel level, string message) => Check(tw_server_log(handle, level, message));
+        // Returns false until the outcome of an earlier request.
+        public bool RequestLevel(string name)
+        {
+            Status status = tw_server_request_level(handle, name);
+            return (status != Status.FailedPrecondition || !isInTickCall) && Check(status, true);
+        }
+
         public void SetAiPlayerCount(uint count) => Check(tw_server_set_ai_player_count(handle, count));
         public void SetAiInput(uint player, int[] values) =>
             Check(tw_server_set_ai_input(handle, player, values, GetLength(values)));
@@ -169,6 +177,8 @@ namespace Tickwire
         {
             Tick = call.Tick;
             IsCatchingUp = call.IsCatchingUp != 0;
+            isInTickCall = call.Kind >= CallKind.Start && call.Kind <= CallKind.LevelOutcome;
+            string levelName = Marshal.PtrToStringUTF8(call.LevelName);
             switch (call.Kind)
             {
                 case CallKind.Load: LoadGame(); break;
@@ -180,6 +190,18 @@ namespace Tickwire
                 case CallKind.MissingInput: game.HandleMissingInput(this, call.Player); break;
                 case CallKind.Step: game.Step(this); break;
                 case CallKind.EndRequest: game.HandleEndRequest(this); break;
+                case CallKind.SetLevel: game.SetLevel(this, call.LevelId, levelName); break;
+                case CallKind.DiscardLevel: game.DiscardLevel(this, call.LevelId); break;
+                case CallKind.PreloadLevel:
+                    if (game.PreloadLevel(this, call.LevelId, levelName))
+                    {
+                        Check(tw_server_complete_preload(handle));
+                    }
+                    break;
+                case CallKind.LevelOutcome:
+                    string error = Encoding.UTF8.GetString(CopyBytes(call.Bytes, call.Size));
+                    game.HandleLevelOutcome(this, levelName, error == "" ? null : error);
+                    break;
                 case CallKind.PlayerCommand:
                     game.HandlePlayerCommand(this, call.Player, CopyBytes(call.Bytes, call.Size));
                     break;

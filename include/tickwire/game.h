@@ -28,6 +28,14 @@ inline constexpr std::size_t kMaxCommandReplyBytes = 4096;
 inline constexpr std::size_t kMaxLogMessageBytes = 1024;
 inline constexpr int kMaxLogMessagesPerSecond = 10;  // Per match, after an initial burst.
 
+inline constexpr std::size_t kMaxLevelNameBytes = 256;
+
+// The base of whatever MatchSetup::load_level returns.
+class Level {
+ public:
+  virtual ~Level() = default;
+};
+
 // Valid during one call into the Game.
 class TickContext {
  public:
@@ -70,6 +78,11 @@ class TickContext {
   // Sets the backend's reply to the command that Game::handle_backend_command is handling, and does
   // nothing in any other call. Exceeding kMaxCommandReplyBytes ends the match with an error.
   virtual void set_command_reply(std::string_view /*reply*/) {}
+
+  // Makes every replica load the level `name` in the background, after which the game gets
+  // Game::handle_level_load. Returns false, and does nothing, until that call for an earlier
+  // request. An empty name, or one above kMaxLevelNameBytes, ends the match with an error.
+  virtual bool request_level(std::string_view /*name*/) { return false; }
 
   // Asks for `count` AI players from the next tick on. They get `handle_join`, `apply_input` and
   // `handle_leave` as clients do. They take only free player seats, and a client that finds no free
@@ -132,6 +145,14 @@ class Game {
   // already called `context.finish`. Call that here to supply a result.
   virtual void handle_end_request(TickContext& /*context*/) {}
 
+  // Passes the level that replaces the current one. Called just before `handle_level_load` reports
+  // a success, and before `restore` if the match has changed its level.
+  virtual void set_level(std::unique_ptr<Level> /*level*/) {}
+  // The outcome of TickContext::request_level, as the first call of a tick. Unless `status` is OK,
+  // a replica has failed to load the level, and the current one stays.
+  virtual void handle_level_load(TickContext& /*context*/, std::string_view /*name*/,
+                                 const Status& /*status*/) {}
+
   virtual void step(TickContext& context) = 0;
 
   // Appends all state that is not in the World to `output`. It may run after every tick, and the
@@ -161,6 +182,9 @@ struct MatchSetup {
   // the game reads no clock, file or address, and iterates over no unordered container. Standbys
   // then repeat the simulation whenever that costs less than receiving the state.
   bool is_deterministic = false;
+  // For TickContext::request_level. It runs on a thread of its own while the match ticks, and may
+  // outlast the Game, so it must not use that.
+  std::function<Result<std::unique_ptr<Level>>(const std::string& name)> load_level{};
 };
 
 struct GameDefinition {

@@ -26,7 +26,8 @@ enum {
   TW_CALL_LOAD,     // Always first. Load the level. There is no world yet.
   TW_CALL_RESTORE,  // Continue a match from the world, which is read-only, and from `bytes`.
   TW_CALL_SAVE,     // Pass all state that is not in the world to tw_server_save.
-  // The rest are tick calls, which may change the world. Only the primary gets them.
+  // From here to TW_CALL_LEVEL_OUTCOME are tick calls, which may change the world. Only the primary
+  // gets them.
   TW_CALL_START,            // Populate the world of a new match.
   TW_CALL_JOIN,             // player, player_id, is_spectator, is_ai; `bytes` is the player data.
   TW_CALL_DISCONNECT,       // player
@@ -38,6 +39,11 @@ enum {
   TW_CALL_PLAYER_COMMAND,   // player, bytes; they come from an untrusted client.
   TW_CALL_STEP,             // Once per tick, after all of the above.
   TW_CALL_END_REQUEST,      // The backend ends the match. Call tw_server_finish to give a result.
+  TW_CALL_LEVEL_OUTCOME,    // level_name; `bytes` is the error, or empty if the level is now set.
+  // These three have level_id and level_name. Every replica gets them, and none has the world.
+  TW_CALL_PRELOAD_LEVEL,  // Load a part. Repeated until you call tw_server_complete_preload.
+  TW_CALL_SET_LEVEL,      // Replace the current level with this one, which is loaded.
+  TW_CALL_DISCARD_LEVEL,  // Free this level, or cancel its load. It will not be set.
 };
 
 enum { TW_LEAVE_QUIT, TW_LEAVE_TIMED_OUT, TW_LEAVE_KICKED, TW_LEAVE_CRASHED_GAME };
@@ -70,6 +76,8 @@ typedef struct tw_call {
   tw_view_time view_time;
   int32_t age_ticks;  // From `view_time.to_tick` to `tick`.
   int32_t is_ai;
+  uint64_t level_id;  // Identifies one load within this process.
+  const char* level_name;
 } tw_call;
 
 // Must return normally. To report an error or an exception, call tw_server_fail.
@@ -111,12 +119,14 @@ TW_API tw_status tw_server_get_string_parameter(tw_server* server, const char* n
 
 // ---- In one kind of call ----
 
-// In any call. Fails the load, or else aborts the match, when the handler returns.
+// In any call. Fails a load or a preload, or else aborts the match, when the handler returns.
 TW_API tw_status tw_server_fail(tw_server* server, const char* message);
 // In TW_CALL_SAVE. Appends to the bytes of a later TW_CALL_RESTORE, up to 1 MiB in all.
 TW_API tw_status tw_server_save(tw_server* server, const void* bytes, size_t size);
 // In TW_CALL_BACKEND_COMMAND.
 TW_API tw_status tw_server_set_command_reply(tw_server* server, const void* bytes, size_t size);
+// In TW_CALL_PRELOAD_LEVEL. To report a failed load instead, call tw_server_fail.
+TW_API tw_status tw_server_complete_preload(tw_server* server);
 // In TW_CALL_INPUT. The server's side of tw_predict_spawn.
 TW_API tw_status tw_server_spawn_predicted(tw_server* server, uint32_t type_index,
                                            tw_object_id* out_id);
@@ -173,8 +183,11 @@ TW_API tw_status tw_server_emit_event(tw_server* server, uint32_t event_type, in
 TW_API tw_status tw_server_draw_random(tw_server* server, double* out_value);
 // Returns TW_NOT_FOUND if `player` is not connected or has not been measured yet.
 TW_API tw_status tw_server_get_round_trip_time(tw_server* server, uint32_t player, double* out_ms);
-// `level` is TW_LOG_*.
+// `level` is TW_LOG_*. It also works in the other calls, and then logs on every replica.
 TW_API tw_status tw_server_log(tw_server* server, int32_t level, const char* message);
+// Makes every replica preload the level `name`. Returns TW_FAILED_PRECONDITION until the
+// TW_CALL_LEVEL_OUTCOME of an earlier request.
+TW_API tw_status tw_server_request_level(tw_server* server, const char* name);
 // Asks for `count` AI players from the next tick on. Call it in every TW_CALL_STEP.
 TW_API tw_status tw_server_set_ai_player_count(tw_server* server, uint32_t count);
 // Sets an AI player's input for the next tick. `count` must be the number of input fields.

@@ -187,6 +187,9 @@ void RandomFrameSource::fill_frame(const Match& match, Frame& frame) {
     }
   }
   match.add_ai_players(frame);
+  if (!match.get_levels().requested.is_null()) {
+    frame.level_outcome.emplace();
+  }
 }
 
 std::optional<SeatChange::Kind> RandomFrameSource::draw_seat_change(SeatState state) {

@@ -151,6 +151,15 @@ bool is_valid_seat_change(const SeatChange& change) {
          change.player_data.size() <= kMaxPlayerDataBytes;
 }
 
+void read_level_change(ByteReader& reader, Frame& frame) {
+  read_values(reader, frame.level_outcome, frame.requested_level);
+  if (frame.requested_level.size() > kMaxLevelNameBytes ||
+      (frame.level_outcome ? frame.level_outcome->size() > kMaxLevelOutcomeBytes
+                           : frame.requested_level.empty())) {
+    reader.fail();
+  }
+}
+
 void read_command_receipts(ByteReader& reader, Frame& frame) {
   std::vector<CommandReceipt>& receipts = frame.command_receipts;
   read_values(reader, receipts);
@@ -228,6 +237,8 @@ void Frame::reset(Tick new_tick, Term new_term) {
   inputs.clear();
   round_trips.clear();
   abort = {};
+  level_outcome.reset();
+  requested_level.clear();
   first_event = 0;
   events.clear();
   event_payloads.clear();
@@ -278,6 +289,9 @@ void encode_frame(const Frame& frame, Bytes& output) {
   } else if (frame.kind != FrameKind::kInput) {
     write_values(writer, frame.state_change);
   }
+  if (frame.level_outcome || !frame.requested_level.empty()) {
+    write_values(writer, frame.level_outcome, frame.requested_level);
+  }
 }
 
 Status decode_frame(ByteSpan bytes, Frame& frame) {
@@ -313,6 +327,9 @@ Status decode_frame(ByteSpan bytes, Frame& frame) {
     }
   } else if (header.kind != FrameKind::kInput) {
     read_values(reader, frame.state_change);
+  }
+  if (!reader.get_remaining().empty()) {
+    read_level_change(reader, frame);
   }
   if (!reader.is_complete() || frame.result.size() > kMaxResultBytes ||
       !std::ranges::all_of(frame.seat_changes, is_valid_seat_change)) {

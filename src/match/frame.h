@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/serialization.h"
+#include "match/levels.h"
 #include "tickwire/game.h"
 #include "transport/connect_token.h"
 
@@ -174,14 +175,16 @@ struct Frame {
   std::vector<FrameInput> inputs;  // By player, and then by sequence.
   // By player. Match::produce_frame keeps only those that the game has read in this tick.
   std::vector<FrameRoundTrip> round_trips;
-  MatchAbort abort;  // For FrameKind::kAbort.
+  MatchAbort abort;                           // For FrameKind::kAbort.
+  std::optional<LevelOutcome> level_outcome;  // Ends the match's level request.
 
   // Outputs, which Match::produce_frame fills.
   EventSequence first_event = 0;  // The sequence of `events[0]`, or of the match's next event.
   std::vector<FrameEvent> events;
   Bytes event_payloads;
   bool is_last = false;
-  std::string result;  // If `is_last`.
+  std::string result;           // If `is_last`.
+  std::string requested_level;  // The name that TickContext::request_level has accepted, if any.
   // Covers the state after this tick, its events, and the hash of the frame before it.
   std::uint64_t state_hash = 0;
   StateChange state_change;  // Empty in an input frame.

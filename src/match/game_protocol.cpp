@@ -42,9 +42,9 @@ void write_tick_outputs(ByteWriter& writer, const Frame& frame, const ViewerMask
                         ByteSpan saved_state, const Selection& selection,
                         const AiRequests& ai_requests) {
   const StateChange& change = frame.state_change;
-  write_values(writer, frame.is_last, frame.result, frame.command_receipts, change.random_state,
-               change.prior_event_counts, change.kicked_players, read_round_trips, saved_state,
-               selection, ai_requests, !frame.events.empty());
+  write_values(writer, frame.is_last, frame.result, frame.requested_level, frame.command_receipts,
+               change.random_state, change.prior_event_counts, change.kicked_players,
+               read_round_trips, saved_state, selection, ai_requests, !frame.events.empty());
   if (!frame.events.empty()) {
     write_frame_events(writer, frame);
   }
@@ -57,7 +57,7 @@ Status read_tick_outputs(ByteSpan body, TickOutputs& outputs) {
   frame.reset(0, 0);
   ByteReader reader(body);
   bool has_events = false;
-  read_values(reader, frame.is_last, frame.result);
+  read_values(reader, frame.is_last, frame.result, frame.requested_level);
   read_bounded_vector(reader, frame.command_receipts, kMaxEventsPerTick);
   read_values(reader, change.random_state, change.prior_event_counts, change.kicked_players,
               outputs.read_round_trips, outputs.saved_state, outputs.selection, outputs.ai_requests,
@@ -69,7 +69,8 @@ Status read_tick_outputs(ByteSpan body, TickOutputs& outputs) {
   const auto is_reply_valid = [](const CommandReceipt& receipt) {
     return receipt.reply.size() <= kMaxCommandReplyBytes;
   };
-  if (!reader.is_ok() || frame.result.size() > (frame.is_last ? kMaxResultBytes : 0) ||
+  if (!reader.is_ok() || frame.requested_level.size() > kMaxLevelNameBytes ||
+      frame.result.size() > (frame.is_last ? kMaxResultBytes : 0) ||
       !std::ranges::all_of(frame.command_receipts, is_reply_valid)) {
     return make_invalid_response_error("tick");
   }

@@ -49,8 +49,18 @@ struct SelectObjectsRequest {
   TICKWIRE_FIELDS(viewers, world)
 };
 
-using GameRequest = std::variant<LoadGameRequest, StartGameRequest, RestoreGameRequest,
-                                 RunTickRequest, SaveGameRequest, SelectObjectsRequest>;
+// Drops the levels that `levels` lacks, and is answered with a std::optional<LevelOutcome>. If
+// `waits`, it loads the current level. Otherwise it starts or continues the load of the requested
+// one.
+struct LoadLevelRequest {
+  LevelState levels;
+  bool waits = false;
+  TICKWIRE_FIELDS(levels, waits)
+};
+
+using GameRequest =
+    std::variant<LoadGameRequest, StartGameRequest, RestoreGameRequest, RunTickRequest,
+                 SaveGameRequest, SelectObjectsRequest, LoadLevelRequest>;
 
 // Starts each response. The body follows it if `status` is OK.
 struct GameResponseHeader {
@@ -87,8 +97,8 @@ struct Selection {
 
 // What a game has done in one tick.
 struct TickOutputs {
-  // Has only the events, the end, the result, the replies, and of `state_change` the random state,
-  // the kicks and the prior event counts.
+  // Has only the events, the end, the result, the requested level, the replies, and of
+  // `state_change` the random state, the kicks and the prior event counts.
   Frame frame;
   ViewerMask read_round_trips{};  // The players whose round trip the game has read.
   Bytes saved_state;              // The output of Game::save, if it was requested.

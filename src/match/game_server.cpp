@@ -49,6 +49,7 @@ Status GameServer::serve(const LoadGameRequest& request) {
   simulation_.emplace(state_.emplace(request.spec, *layout), *std::move(setup));
   simulation_->publish_executing_player(executing_player_);
   simulation_->set_fault_hook(fault_hook_);
+  simulation_->get_level_cache().set_starter(level_load_starter_);
   simulation_->set_log_handler(
       [this](GameLogMessage message) { header_.log_messages.push_back(std::move(message)); });
   body_ = serialize(traits);
@@ -105,6 +106,25 @@ Status GameServer::serve(const SelectObjectsRequest& request) {
   ByteWriter writer(body_);
   write_values(writer, selection_);
   return {};
+}
+
+Status GameServer::serve(const LoadLevelRequest& request) {
+  if (!simulation_) {
+    return {StatusCode::kFailedPrecondition, "the game is not loaded"};
+  }
+  LevelCache& cache = simulation_->get_level_cache();
+  cache.retain_levels(request.levels);
+  const LevelId& level = request.waits ? request.levels.current : request.levels.requested;
+  body_ = serialize(cache.poll_level(simulation_->get_setup(), level, request.waits));
+  return {};
+}
+
+void GameServer::add_log_message(LogLevel level, std::string_view text) {
+  if (std::cmp_less(header_.log_messages.size(), GameLog::kBurstMessageCount)) {
+    header_.log_messages.push_back({.level = level,
+                                    .tick = state_ ? state_->world.get_tick() : 0,
+                                    .text = std::string(text.substr(0, kMaxLogMessageBytes))});
+  }
 }
 
 void GameServer::write_outputs(bool needs_saved_state, const ViewerMask& viewers) {

@@ -19,6 +19,13 @@ class GameServer {
              FaultHook fault_hook = {})
       : game_(game), executing_player_(executing_player), fault_hook_(std::move(fault_hook)) {}
 
+  // Call it before the first request.
+  void set_level_load_starter(LevelLoadStarter starter) {
+    level_load_starter_ = std::move(starter);
+  }
+  // Adds a message to the response that is being made, for a call that has no TickContext.
+  void add_log_message(LogLevel level, std::string_view text);
+
   // Returns the response, which is valid until the next call. An exception of the game is the
   // response's error.
   GameResponseParts handle_request(const GameRequest& request);
@@ -31,6 +38,7 @@ class GameServer {
   Status serve(const RunTickRequest& request);
   Status serve(const SaveGameRequest& request);
   Status serve(const SelectObjectsRequest& request);
+  Status serve(const LoadLevelRequest& request);
 
   [[nodiscard]] Status require_status(GameStatus status) const;
   void write_outputs(bool needs_saved_state, const ViewerMask& viewers);
@@ -39,6 +47,7 @@ class GameServer {
   const GameDefinition& game_;
   std::atomic<PlayerIndex>& executing_player_;
   FaultHook fault_hook_;
+  LevelLoadStarter level_load_starter_;
   std::optional<MatchState> state_;  // Without events, commands and hashes.
   std::optional<Simulation> simulation_;
   std::optional<ObjectMask> mask_;  // Only with a custom relevance rule.

@@ -199,6 +199,7 @@ Status Match::commit_produced_frame(Frame& frame, const Frame& outputs,
   frame.event_payloads = outputs.event_payloads;
   frame.is_last = outputs.is_last;
   frame.result = outputs.result;
+  frame.requested_level = outputs.requested_level;
   frame.command_receipts.resize(outputs.command_receipts.size());
   for (std::size_t index = 0; index < frame.command_receipts.size(); ++index) {
     frame.command_receipts[index].reply = outputs.command_receipts[index].reply;
@@ -319,6 +320,10 @@ Status Match::simulate_frame(const Frame& frame, TickOutputs& outputs) {
 
 Status Match::commit_simulated_frame(const Frame& frame, const Frame& outputs, Bytes& saved_state) {
   MatchState& state = parts_->state;
+  if (outputs.requested_level != frame.requested_level) {
+    return make_error(StatusCode::kDataLoss,
+                      "tick {}: the game requested another level than the primary's", frame.tick);
+  }
   if (frame.kind != FrameKind::kInput) {
     state.private_state.set_bytes(saved_state);
   }
@@ -471,6 +476,8 @@ const std::shared_ptr<const RelevanceRule>& Match::get_relevance_rule() const {
 }
 
 const SeatTable& Match::get_seat_table() const { return parts_->state.seats; }
+
+const LevelState& Match::get_levels() const { return parts_->state.levels; }
 
 const CommandTable& Match::get_command_table() const { return parts_->state.commands; }
 

@@ -117,6 +117,7 @@ class Match {
   [[nodiscard]] const World& get_world() const;
   [[nodiscard]] const std::shared_ptr<const RelevanceRule>& get_relevance_rule() const;
   [[nodiscard]] const SeatTable& get_seat_table() const;
+  [[nodiscard]] const LevelState& get_levels() const;
   [[nodiscard]] const CommandTable& get_command_table() const;
   [[nodiscard]] const EventLog& get_event_log() const;
   // For dropping and prepending old events. Only a step may append.

@@ -31,9 +31,13 @@ StateSection MatchState::save_section(ByteSpan private_bytes) const {
   seats.save(prefix_writer);
   ByteWriter suffix_writer(section.suffix);
   write_values(suffix_writer, random.get_state(), next_private_hash_tick, private_bytes);
-  if (commands.has_applied_command() || !seats.get_kicks().empty()) {
+  const bool has_levels = levels != LevelState();
+  if (commands.has_applied_command() || !seats.get_kicks().empty() || has_levels) {
     commands.save(suffix_writer);
     write_values(suffix_writer, seats.get_kicks());
+  }
+  if (has_levels) {
+    write_values(suffix_writer, levels);
   }
   return section;
 }
@@ -51,6 +55,10 @@ Status MatchState::load_section(ByteSpan section, Tick tick) {
   if (!reader.get_remaining().empty()) {
     commands.load(reader);
     read_values(reader, kicks);
+  }
+  levels = {};
+  if (!reader.get_remaining().empty()) {
+    read_values(reader, levels);
   }
   seats.set_kicks(std::move(kicks));
   ai_requests.clear();
@@ -107,6 +115,15 @@ Status MatchState::verify_hash(const Frame& frame, std::uint64_t state_hash) {
                       frame.tick, state_hash, frame.state_hash);
   }
   return {};
+}
+
+void MatchState::update_levels(const Frame& frame, const std::string& requested_level) {
+  if (frame.level_outcome) {
+    levels.finish_request(*frame.level_outcome);
+  }
+  if (!requested_level.empty()) {
+    levels.requested = {frame.tick, requested_level};
+  }
 }
 
 void MatchState::remove_unseated_inputs(Frame& frame) const {

@@ -34,6 +34,8 @@ struct MatchState {
   // Returns kDataLoss unless `state_hash` is that of `frame`.
   [[nodiscard]] static Status verify_hash(const Frame& frame, std::uint64_t state_hash);
 
+  // Applies the level outcome of `frame`, and then the request of its game, without that game.
+  void update_levels(const Frame& frame, const std::string& requested_level);
   void remove_unseated_inputs(Frame& frame) const;
   void append_events(const Frame& frame);
   // Makes the tick of `frame` the match's last. A tick that failed or diverged is never committed.
@@ -44,6 +46,7 @@ struct MatchState {
   Random random;
   SeatTable seats;
   CommandTable commands;
+  LevelState levels;
   EventLog events;
   RewindHistory rewind_history;
   Tick next_private_hash_tick = 0;  // For input frames.

@@ -51,6 +51,9 @@ Status Simulation::start_game() {
 
 Status Simulation::restore_game(bool requires_equal_bytes) {
   game_status_ = GameStatus::kCurrent;
+  if (!state_.levels.current.is_null()) {
+    TICKWIRE_RETURN_IF_ERROR(level_cache_.install_level(setup_, state_.levels.current));
+  }
   return restore_game_instance(*setup_.game, state_.world, state_.private_state.get_bytes(),
                                requires_equal_bytes);
 }
@@ -74,6 +77,9 @@ void Simulation::set_outdated() {
 
 Status Simulation::run_tick(Frame& frame, bool is_primary) {
   begin_tick(frame, is_primary);
+  if (frame.level_outcome && !state_.levels.requested.is_null()) {
+    TICKWIRE_RETURN_IF_ERROR(finish_level_request(*frame.level_outcome));
+  }
   for (auto change = frame.seat_changes.begin(); change != frame.seat_changes.end();) {
     change = apply_seat_change(*change) ? change + 1 : frame.seat_changes.erase(change);
   }
@@ -95,6 +101,17 @@ void Simulation::begin_tick(const Frame& frame, bool is_primary) {
   kicked_players_.clear();
   state_.ai_requests.clear();
   error_ = {};
+}
+
+Status Simulation::finish_level_request(const LevelOutcome& outcome) {
+  const LevelId level = state_.levels.finish_request(outcome);
+  level_cache_.retain_levels(state_.levels);
+  if (outcome.empty()) {
+    TICKWIRE_RETURN_IF_ERROR(level_cache_.install_level(setup_, level));
+  }
+  setup_.game->handle_level_load(
+      *this, level.name, outcome.empty() ? Status() : Status(StatusCode::kInternal, outcome));
+  return {};
 }
 
 bool Simulation::apply_seat_change(const SeatChange& change) {
@@ -311,6 +328,20 @@ void Simulation::set_command_reply(std::string_view reply) {
   } else {
     outputs_.command_receipts.back().reply = reply;
   }
+}
+
+bool Simulation::request_level(std::string_view name) {
+  if (name.empty() || name.size() > kMaxLevelNameBytes) {
+    record_error(fmt::format("the level's name has {} bytes; it must have 1 to {}", name.size(),
+                             kMaxLevelNameBytes));
+    return false;
+  }
+  if (!state_.levels.requested.is_null()) {
+    return false;
+  }
+  outputs_.requested_level = name;
+  state_.levels.requested = {outputs_.tick, outputs_.requested_level};
+  return true;
 }
 
 void Simulation::set_ai_input(PlayerIndex player, const Input& input) {

@@ -44,6 +44,7 @@ class Simulation final : public TickContext {
   [[nodiscard]] const Frame& get_outputs() const { return outputs_; }
   [[nodiscard]] const ViewerMask& get_read_round_trips() const { return read_round_trips_; }
 
+  LevelCache& get_level_cache() { return level_cache_; }
   [[nodiscard]] const MatchSetup& get_setup() const { return setup_; }
   [[nodiscard]] GameStatus get_game_status() const { return game_status_; }
   // The player whose join, input or command the game is handling, or kNoPlayer.
@@ -74,6 +75,7 @@ class Simulation final : public TickContext {
   [[nodiscard]] std::optional<float> rewind(ViewTime time, ObjectId id,
                                             FloatField field) const override;
   void set_command_reply(std::string_view reply) override;
+  bool request_level(std::string_view name) override;
   void set_ai_player_count(std::size_t count) override { state_.ai_requests.player_count = count; }
   void set_ai_input(PlayerIndex player, const Input& input) override;
   [[nodiscard]] bool is_ai_player(PlayerIndex player) const override {
@@ -89,6 +91,7 @@ class Simulation final : public TickContext {
   void begin_tick(const Frame& frame, bool is_primary);
   // Returns false, and does nothing, if `change` does not fit its seat.
   bool apply_seat_change(const SeatChange& change);
+  Status finish_level_request(const LevelOutcome& outcome);
   Status complete_tick(const Frame& frame);
   bool change_seat(const SeatChange& change);
   void run_backend_command(std::string_view command);
@@ -102,6 +105,7 @@ class Simulation final : public TickContext {
   MatchSetup setup_;
   GameStatus game_status_;
   GameLog log_;
+  LevelCache level_cache_;
 
   // Of the tick in progress.
   bool is_catching_up_ = false;

@@ -65,6 +65,7 @@ Status StateFrameCodec::apply_change(const Frame& frame) {
   const StateChange& change = frame.state_change;
   WorldAccess::set_tick(state_.world, frame.tick);
   state_.ai_requests.clear();
+  state_.update_levels(frame, frame.requested_level);
   if (!apply_seat_changes(frame)) {
     return make_mismatch_error(frame, "seat changes and inputs");
   }
@@ -144,6 +145,7 @@ Status StateFrameCodec::apply_outputs(Frame& frame, const TickOutputs& outputs) 
     return make_invalid_response_error("World");
   }
   state_.ai_requests = outputs.ai_requests;
+  state_.update_levels(frame, outputs.frame.requested_level);
   state_.random = Random(change.random_state);
   state_.seal_world();
   return {};

@@ -122,7 +122,7 @@ TEST_F(ServerApiTest, MisuseNamesTheArgumentAndLeavesTheMatchRunning) {
   start_probe();
   EXPECT_THAT(split_text(send_command("misuse"), '\n'),
               testing::ElementsAreArray({
-                  "2: type_index (3) must be below 3",
+                  "2: type_index (10) must be below 10",
                   "5: type \"secret\" is at its capacity",
                   "1: out_id is NULL",
                   "6: this function can only be called in TW_CALL_INPUT",
@@ -144,6 +144,9 @@ TEST_F(ServerApiTest, MisuseNamesTheArgumentAndLeavesTheMatchRunning) {
                   "6: this function can only be called in TW_CALL_SAVE",
                   "6: this function cannot be called from the handler",
                   "6: this function cannot be called from the handler",
+                  "1: player (0) is not an AI player",
+                  "1: name has 0 bytes; it must have 1 to 256",
+                  "6: this function can only be called in TW_CALL_PRELOAD_LEVEL",
                   "this process has attached before",
               }));
   EXPECT_THAT(send_command("history"), testing::Not(HasSubstr("restore")));

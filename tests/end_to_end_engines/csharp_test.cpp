@@ -23,6 +23,14 @@ class CSharpTest : public EngineTest {
         exits_with(0));
   }
 
+  void start_probe_cluster() {
+    compile_program("tests/end_to_end/probe_engine", "Faulty.exe");
+    start_game_cluster(write_file(
+        "game.toml",
+        std::regex_replace(*read_file(kSourceDirectory / "tests/end_to_end/probe_engine/game.toml"),
+                           std::regex("\"./probe_engine\""), R"("mono", "Faulty.exe")")));
+  }
+
   void build_shooter() {
     std::filesystem::copy(kSourceDirectory / "examples/csharp_shooter", get_path());
     compile_program("examples/csharp_shooter", "Shooter.exe");
@@ -39,16 +47,36 @@ TEST_F(CSharpTest, ShooterPassesTheScenarioWith64PlayersAndAKilledPrimary) {
   run_shooter_scenario();
 }
 
+TEST_F(CSharpTest, LevelAiPlayerAndArraysSurviveAFailover) {
+  start_probe_cluster();
+  start_match();
+  const auto wait_for_state = [&](const std::string& expected) {
+    std::string state;
+    EXPECT_TRUE(wait_until([&] { return (state = send_command("state")) == expected; })) << state;
+  };
+  send_command("add-ai");
+  wait_for_state("level=first outcome=none discarded=0 trail=70,100 log=1024");
+  EXPECT_EQ(send_command("request missing"), "True False");
+  wait_for_state("level=first outcome=missing:FileNotFound discarded=1 trail=70,100 log=1024");
+  EXPECT_EQ(send_command("request harbour"), "True False");
+  wait_for_state("level=harbour outcome=harbour:ok discarded=1 trail=70,100 log=1024");
+
+  const std::size_t other_node = (api_node + 2) % 3;
+  kill_primary();
+  const auto has_restored = [&](std::size_t index) {
+    return read_file(cluster->get_nodes()[index].log_file)->find("restored on harbour") !=
+           std::string::npos;
+  };
+  ASSERT_TRUE(wait_until([&] { return has_restored(api_node) || has_restored(other_node); }));
+  wait_for_state("level=harbour outcome=none discarded=1 trail=70,100 log=1024");
+}
+
 TEST_F(CSharpTest, CaughtExceptionIsHarmlessAndAnUncaughtOneAbortsTheMatch) {
-  compile_program("tests/end_to_end/probe_engine", "Faulty.exe");
-  start_game_cluster(write_file(
-      "game.toml",
-      std::regex_replace(*read_file(kSourceDirectory / "tests/end_to_end/probe_engine/game.toml"),
-                         std::regex("\"./probe_engine\""), R"("mono", "Faulty.exe")")));
+  start_probe_cluster();
   start_match({{"level", "größe"}});
   EXPECT_EQ(send_command("null"), "1 NullReferenceException");
   EXPECT_EQ(send_command("divide"), "2 DivideByZeroException");
-  EXPECT_EQ(send_command("misuse"), "3 type_index (9) must be below 3");
+  EXPECT_EQ(send_command("misuse"), "3 type_index (10) must be below 10");
   EXPECT_EQ(send_command("overrun"), "4 ArgumentOutOfRangeException");
   EXPECT_EQ(send_command("level"), "größe");
 

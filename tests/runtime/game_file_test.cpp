@@ -103,8 +103,8 @@ TEST(GameFileTest, ErrorNamesTheLine) {
       {type + "fields = [\n{ name = 'x', kind = 'double' }]\n", "g.toml:7: fields.kind is"},
       {type + "fields = [\n{ name = 'x', precision = 1 }]\n",
        "g.toml:7: unknown key fields.precision"},
-      {type + "fields = [\n{ name = 'x' },\n{ name = 'y', kind = 'bytes', max_size = 64 }]\n",
-       R"(g.toml:8: type "t", field "y": max_size (64))"},
+      {type + "fields = [\n{ name = 'x' },\n{ name = 'y', kind = 'bytes', max_size = 4097 }]\n",
+       R"(g.toml:8: type "t", field "y": max_size (4097))"},
   };
   for (const auto& [text, expected] : cases) {
     for (const std::string& variant : {text, add_windows_formatting(text)}) {

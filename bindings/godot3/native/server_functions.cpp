@@ -59,7 +59,8 @@ void forward_call(void* user_data, tw_server* server, const tw_call* call) {
                        make_array(time.from_tick, time.to_tick, time.fraction, time.viewer),
                        call->age_ticks)
           : make_array(call->player_id != nullptr ? call->player_id : "", call->is_spectator,
-                       call->leave_reason));
+                       call->leave_reason, call->level_id,
+                       call->level_name != nullptr ? call->level_name : ""));
   if (!target.object.call_method("_dispatch_call", arguments)) {
     tw_server_fail(server, "the server's node has been freed");
   }
@@ -194,6 +195,10 @@ TICKWIRE_GODOT_FUNCTION(is_ai_player, [](tw_server* server, std::uint32_t player
   call_server(tw_server_is_ai_player, server, player, &is_ai);
   return is_ai;
 })
+TICKWIRE_GODOT_FUNCTION(request_level, [](tw_server* server, const std::string& name) {
+  call_server(tw_server_request_level, server, name.c_str());
+})
+TICKWIRE_GODOT_FUNCTION(complete_preload, kForwarder<tw_server_complete_preload>)
 TICKWIRE_GODOT_FUNCTION(kick, kForwarder<tw_server_kick>)
 
 }  // namespace tickwire::godot

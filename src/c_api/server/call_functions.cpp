@@ -39,7 +39,7 @@ template <class Body>
 tw_status use_context(tw_server* server, Body body) {
   return run_scoped_call(
       server, [](const Scope& scope) { return scope.context != nullptr; },
-      "a tick call (TW_CALL_START to TW_CALL_END_REQUEST)",
+      "a tick call (TW_CALL_START to TW_CALL_LEVEL_OUTCOME)",
       [&] { return body(*server->scope.context); });
 }
 
@@ -48,6 +48,8 @@ template <class Body>
 tw_status change_world(tw_server* server, Body body) {
   return use_context(server, [&](TickContext& context) { return body(context.get_world()); });
 }
+
+bool is_in_handler(const Scope& scope) { return scope.kind >= 0; }
 
 auto match_kind(int32_t kind) {
   return [kind](const Scope& scope) { return scope.kind == kind; };
@@ -125,7 +127,6 @@ tw_status tw_server_get_string_parameter(tw_server* server, const char* name,
 }
 
 tw_status tw_server_fail(tw_server* server, const char* message) {
-  const auto is_in_handler = [](const Scope& scope) { return scope.kind >= 0; };
   return run_scoped_call(server, is_in_handler, "the handler", [&]() -> Status {
     TICKWIRE_REQUIRE_POINTER(message);
     server->failure = server->failure.value_or(message);
@@ -149,6 +150,13 @@ tw_status tw_server_set_command_reply(tw_server* server, const void* bytes, size
         server->scope.context->set_command_reply(to_string_view(to_bytes(bytes, size)));
         return {};
       });
+}
+
+tw_status tw_server_complete_preload(tw_server* server) {
+  return run_scoped_call(server, match_kind(TW_CALL_PRELOAD_LEVEL), "TW_CALL_PRELOAD_LEVEL", [&] {
+    *server->scope.is_preloaded = true;
+    return Status();
+  });
 }
 
 tw_status tw_server_spawn_predicted(tw_server* server, uint32_t type_index, tw_object_id* out_id) {
@@ -358,10 +366,29 @@ tw_status tw_server_get_round_trip_time(tw_server* server, uint32_t player, doub
 }
 
 tw_status tw_server_log(tw_server* server, int32_t level, const char* message) {
-  return use_context(server, [&](TickContext& context) -> Status {
+  return run_scoped_call(server, is_in_handler, "the handler", [&]() -> Status {
     TICKWIRE_RETURN_IF_ERROR(check_range("level", level, TW_LOG_ERROR));
     TICKWIRE_REQUIRE_POINTER(message);
-    context.log(static_cast<LogLevel>(level), message);
+    if (TickContext* const context = server->scope.context) {
+      context->log(static_cast<LogLevel>(level), message);
+    } else {
+      server->game_server.add_log_message(static_cast<LogLevel>(level), message);
+    }
+    return {};
+  });
+}
+
+tw_status tw_server_request_level(tw_server* server, const char* name) {
+  return use_context(server, [&](TickContext& context) -> Status {
+    TICKWIRE_REQUIRE_POINTER(name);
+    if (const std::size_t size = std::string_view(name).size();
+        size == 0 || size > kMaxLevelNameBytes) {
+      return make_error(StatusCode::kInvalidArgument, "name has {} bytes; it must have 1 to {}",
+                        size, kMaxLevelNameBytes);
+    }
+    if (!context.request_level(name)) {
+      return {StatusCode::kFailedPrecondition, "an earlier level request has no outcome yet"};
+    }
     return {};
   });
 }
@@ -410,7 +437,9 @@ tw_status tw_server_kick(tw_server* server, uint32_t player) {
 }
 
 tw_status tw_server_finish(tw_server* server, const void* bytes, size_t size) {
-  const auto is_allowed = [](const Scope& scope) { return scope.kind > TW_CALL_START; };
+  const auto is_allowed = [](const Scope& scope) {
+    return scope.context != nullptr && scope.kind != TW_CALL_START;
+  };
   return run_scoped_call(server, is_allowed, "a tick call after TW_CALL_START", [&]() -> Status {
     TICKWIRE_RETURN_IF_ERROR(check_bytes(bytes, size, kMaxResultBytes));
     server->scope.context->finish(std::string(to_string_view(to_bytes(bytes, size))));

@@ -1,6 +1,8 @@
 // The main loop's functions, and the Game that turns each of its calls into a tw_call.
 #include "c_api/server/server_handle.h"
 
+#include <thread>
+
 #include "client/schema_file.h"
 #include "match/game_exception.h"
 #include "runtime/game/viewer_masks.h"
@@ -20,6 +22,68 @@ tw_call add_bytes(tw_call call, ByteSpan bytes) {
   call.bytes = reinterpret_cast<const uint8_t*>(bytes.data());
   call.size = bytes.size();
   return call;
+}
+
+// Stands for a level in the engine's memory, from the start of its load.
+class EngineLevel final : public Level {
+ public:
+  EngineLevel(tw_server& server, std::string name)
+      : server_(server), id_(++server.last_level_id), name_(std::move(name)) {}
+  EngineLevel(const EngineLevel&) = delete;
+  EngineLevel& operator=(const EngineLevel&) = delete;
+
+  // There is no handler while the server is destroyed. A failure of this call has no effect.
+  ~EngineLevel() override {
+    if (!is_set_ && server_.handler != nullptr) {
+      run_guarded(nullptr, [&] {
+        run_call({.kind = TW_CALL_DISCARD_LEVEL});
+        return Status();
+      });
+    }
+  }
+
+  // Returns true if the level is loaded.
+  Result<bool> continue_load() {
+    return catch_game_exception([&]() -> Result<bool> {
+      bool is_preloaded = false;
+      run_call({.kind = TW_CALL_PRELOAD_LEVEL, .is_preloaded = &is_preloaded});
+      return is_preloaded;
+    });
+  }
+
+  void set_as_current() {
+    is_set_ = true;
+    run_call({.kind = TW_CALL_SET_LEVEL});
+  }
+
+ private:
+  void run_call(tw_server::Scope scope) {
+    server_.run_call(scope, {.level_id = id_, .level_name = name_.c_str()});
+  }
+
+  tw_server& server_;
+  std::uint64_t id_;
+  std::string name_;
+  bool is_set_ = false;
+};
+
+LevelLoad start_level_load(tw_server& server, const std::string& name) {
+  // The pointer is shared because a std::function must be copyable.
+  return [level = std::make_shared<std::unique_ptr<EngineLevel>>(std::make_unique<EngineLevel>(
+              server, name))](bool waits) -> std::optional<LoadedLevel> {
+    for (;; std::this_thread::sleep_for(1ms)) {
+      const Result<bool> is_loaded = (*level)->continue_load();
+      if (!is_loaded.is_ok()) {
+        return is_loaded.get_status();
+      }
+      if (*is_loaded) {
+        return std::unique_ptr<Level>(std::move(*level));
+      }
+      if (!waits) {
+        return std::nullopt;
+      }
+    }
+  };
 }
 
 class EngineGame final : public Game {
@@ -73,6 +137,16 @@ class EngineGame final : public Game {
   void handle_end_request(TickContext& context) override {
     run_tick_call(context, TW_CALL_END_REQUEST);
   }
+  void set_level(std::unique_ptr<Level> level) override {
+    dynamic_cast<EngineLevel&>(*level).set_as_current();
+  }
+  void handle_level_load(TickContext& context, std::string_view name,
+                         const Status& status) override {
+    const std::string level_name(name);
+    run_tick_call(
+        context, TW_CALL_LEVEL_OUTCOME,
+        add_bytes({.level_name = level_name.c_str()}, to_byte_span(status.get_message())));
+  }
   void step(TickContext& context) override { run_tick_call(context, TW_CALL_STEP); }
 
   void save(Bytes& output) const override {
@@ -115,6 +189,10 @@ tw_server::tw_server(EngineChannel engine_channel)
       game(make_game_definition(channel.file)),
       schema_file(encode_schema_file(*game.schema)),
       game_server(game, channel.connection.get_memory().executing_player) {
+  game_server.set_level_load_starter(
+      [this](const std::string& name, const std::function<LoadedLevel()>& /*load*/) {
+        return start_level_load(*this, name);
+      });
   game.create_match = [this](const MatchInfo& info) {
     match_info = info;
     run_call({.kind = TW_CALL_LOAD}, {});
@@ -196,6 +274,7 @@ tw_status tw_server_handle_request(tw_server* server, double timeout_ms, tw_call
     server->user_data = user_data;
     connection.send_response(server->game_server.handle_request(**request));
     server->scope = {};  // A handler in C++ may have thrown.
+    server->handler = nullptr;
     return {};
   });
 }

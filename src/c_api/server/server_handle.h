@@ -13,6 +13,7 @@ struct tw_server {
     tickwire::TickContext* context = nullptr;
     tickwire::InputContext* input = nullptr;
     tickwire::Bytes* saved_state = nullptr;
+    bool* is_preloaded = nullptr;
   };
 
   explicit tw_server(tickwire::EngineChannel engine_channel);
@@ -29,6 +30,7 @@ struct tw_server {
   Scope scope;
   std::optional<std::string> failure;
   tw_error error{};
+  std::uint64_t last_level_id = 0;
   tickwire::GameServer game_server;
 };
 

@@ -222,6 +222,7 @@ std::optional<TaskWork> ActiveStage::run_task(MatchTask::Kind kind) {
   switch (kind) {
     case MatchTask::Kind::kTick:
       runner_.get_frame_kind_policy().record_divergence(replica_.get_diverged_tick());
+      runner_.set_level_outcome(level_change_.poll_outcome());
       pipeline_.start_tick(crash_handler_.get_crashes());
       return game_.has_tick_outputs() ? finish_tick() : TaskWork{Activity::kPrimaryTick, 0};
     case MatchTask::Kind::kFinishTick:

@@ -5,6 +5,7 @@
 #include "node/replica/crash_handler.h"
 #include "node/replica/frame_follower.h"
 #include "node/replica/history_fetcher.h"
+#include "node/replica/level_change.h"
 #include "node/replica/log_trimmer.h"
 #include "node/replica/match_task.h"
 #include "node/replica/primary_pipeline.h"
@@ -71,6 +72,7 @@ class ActiveStage {
   FrameFollower follower_;
   LogTrimmer trimmer_{context_.worker, runner_};
   CrashHandler crash_handler_{context_, runner_};
+  LevelChange level_change_{context_, runner_};
   StandbyBatch batch_{context_.spec.tick_rate};
   std::optional<HistoryFetcher> history_fetcher_;     // Until the older events are durable.
   std::map<ReplicaId, BackgroundHandle> seed_tasks_;  // Keyed by the spare's id.

@@ -80,6 +80,9 @@ class HostedMatch final : private ReplicaHost {
   MatchRunner* find_leading_runner();
   // Null before the seed and after the end.
   ReplicaEvents* find_events();
+  [[nodiscard]] std::optional<LevelOutcome> find_level_outcome(const LevelId& level) const {
+    return runner_ ? runner_->get_game().find_level_outcome(level) : std::nullopt;
+  }
   // Null before the seed, and once this replica is discarded.
   [[nodiscard]] const Match* find_match() const {
     return runner_ ? &runner_->get_match() : nullptr;

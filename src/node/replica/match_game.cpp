@@ -23,6 +23,8 @@ void MatchGame::set_instance(std::unique_ptr<GameInstance> instance, bool is_sta
   instance_ = std::move(instance);
   instance_->set_handler(handle_activity_);
   is_unused_ = !is_started;
+  level_outcomes_.clear();
+  level_poll_tick_.reset();
   call_ = Call::kNone;
   match_.set_game_traits(instance_->traits.to_setup(relevance_));
 }
@@ -53,6 +55,13 @@ std::optional<GameCrashReport> MatchGame::poll() {
       match_.set_error(std::move(status));
     }
   }
+  // Another instance, or another node, may be able to load it.
+  if (lacks_level() && !is_busy()) {
+    if (const auto outcome = find_level_outcome(match_.get_levels().current)) {
+      instance_.reset();
+      return GameCrashReport{{StatusCode::kInternal, *outcome}};
+    }
+  }
   return std::nullopt;
 }
 
@@ -60,6 +69,8 @@ Status MatchGame::handle_response(Call call, ByteSpan body) {
   if (call == Call::kSave) {
     needs_saved_state_ = false;
     match_.set_saved_state(body);
+  } else if (call == Call::kLevel) {
+    return handle_level_response(body);
   } else if (call == Call::kSelect) {
     Selection selection;
     if (!deserialize(body, selection)) {
@@ -77,6 +88,47 @@ Status MatchGame::handle_response(Call call, ByteSpan body) {
     }
   }
   return {};
+}
+
+Status MatchGame::handle_level_response(ByteSpan body) {
+  std::optional<LevelOutcome> outcome;
+  if (!deserialize(body, outcome) || (outcome && outcome->size() > kMaxLevelOutcomeBytes)) {
+    return make_invalid_response_error("outcome of a level load");
+  }
+  if (outcome) {
+    level_outcomes_[polled_level_] = *std::move(outcome);
+  }
+  return {};
+}
+
+std::optional<LevelOutcome> MatchGame::find_level_outcome(const LevelId& level) const {
+  const auto entry = level_outcomes_.find(level);
+  return instance_ && entry != level_outcomes_.end() ? std::optional(entry->second) : std::nullopt;
+}
+
+bool MatchGame::lacks_level() const {
+  const LevelId& level = match_.get_levels().current;
+  return is_unused() && !level.is_null() && find_level_outcome(level) != LevelOutcome();
+}
+
+bool MatchGame::is_level_poll_due() const {
+  const LevelId& level = match_.get_levels().requested;
+  return !level.is_null() && level_poll_tick_ != match_.get_tick() &&
+         !level_outcomes_.contains(level);
+}
+
+void MatchGame::start_level_request() {
+  const LevelState& levels = match_.get_levels();
+  std::erase_if(level_outcomes_, [&](const auto& entry) { return !levels.contains(entry.first); });
+  call_ = Call::kLevel;
+  if (lacks_level()) {
+    polled_level_ = levels.current;
+    instance_->start_slow_request(LoadLevelRequest{levels, /*waits=*/true});
+  } else {
+    polled_level_ = levels.requested;
+    level_poll_tick_ = match_.get_tick();
+    instance_->start_request(LoadLevelRequest{levels});
+  }
 }
 
 void MatchGame::start_restore(bool requires_equal_bytes) {
@@ -114,7 +166,7 @@ void MatchGame::cancel_requests() {
 
 bool MatchGame::has_due_request() const {
   return instance_ && !is_busy() && !match_.has_failed() &&
-         (baseline_world_ || (needs_saved_state_ && !is_unused_ && !match_.has_saved_state()));
+         (baseline_world_ || needs_save_request() || lacks_level() || is_level_poll_due());
 }
 
 void MatchGame::start_request() {
@@ -125,9 +177,11 @@ void MatchGame::start_request() {
     WorldAccess::save(*baseline_world_, writer);
     instance_->start_request(SelectObjectsRequest{
         match_.get_seat_table().select_occupied_seats(baseline_world_->get_tick()), world});
-  } else {
+  } else if (needs_save_request()) {
     call_ = Call::kSave;
     instance_->start_request(SaveGameRequest{});
+  } else {
+    start_level_request();
   }
 }
 

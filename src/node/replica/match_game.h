@@ -38,9 +38,12 @@ class MatchGame {
   void request_baseline_masks();
   // Call when it no longer leads. An instance that has started a tick is ended.
   void cancel_requests();
-  // True if the saved state or a mask waits for `start_request`.
+  // True if the saved state, a mask or a level waits for `start_request`.
   [[nodiscard]] bool has_due_request() const;
   void start_request();
+
+  // Returns nullopt unless the load of `level` has ended in this instance.
+  [[nodiscard]] std::optional<LevelOutcome> find_level_outcome(const LevelId& level) const;
 
   // Requires `is_ready`.
   void start_tick(const RunTickRequest& request);
@@ -56,8 +59,9 @@ class MatchGame {
     return instance_ ? instance_->get_concurrent_time() : 0s;
   }
 
-  // True if no instance can continue from the match's tick, or one is still being restored.
-  [[nodiscard]] bool is_outdated() const { return !instance_ || is_restoring(); }
+  // True if no instance can continue from the match's tick, or one still needs its level or its
+  // restore.
+  [[nodiscard]] bool is_outdated() const { return !instance_ || is_restoring() || lacks_level(); }
   // True if only another replica, or a state frame, can give the match a game again.
   [[nodiscard]] bool is_lost() const { return !instance_ && !match_.has_saved_state(); }
   [[nodiscard]] bool is_unused() const { return instance_ && is_unused_; }
@@ -67,9 +71,18 @@ class MatchGame {
   [[nodiscard]] bool is_ready() const { return is_current() && !is_busy() && !has_due_request(); }
 
  private:
-  enum class Call : std::uint8_t { kNone, kRestore, kSave, kSelect, kTick, kCancelled };
+  enum class Call : std::uint8_t { kNone, kRestore, kSave, kSelect, kLevel, kTick, kCancelled };
 
   Status handle_response(Call call, ByteSpan body);
+  Status handle_level_response(ByteSpan body);
+  void start_level_request();
+  // True if the instance would have to load the match's current level in its restore.
+  [[nodiscard]] bool lacks_level() const;
+  // A requested level is polled once per tick until its load has ended.
+  [[nodiscard]] bool is_level_poll_due() const;
+  [[nodiscard]] bool needs_save_request() const {
+    return needs_saved_state_ && !is_unused_ && !match_.has_saved_state();
+  }
   [[nodiscard]] bool has_custom_rule() const { return match_.get_relevance_rule() == relevance_; }
 
   WorkerContext& context_;
@@ -84,6 +97,9 @@ class MatchGame {
   // The next world whose masks are requested. It is rewound until `oldest_baseline_`.
   std::optional<World> baseline_world_;
   Tick oldest_baseline_ = 0;
+  std::map<LevelId, LevelOutcome> level_outcomes_;  // Of this instance.
+  LevelId polled_level_;
+  std::optional<Tick> level_poll_tick_;
 };
 
 }  // namespace tickwire

@@ -67,6 +67,7 @@ void MatchRunner::start_frame(Term term, bool is_catching_up, std::span<const Ga
     frame.is_catching_up = is_catching_up;
     fill_frame(frame);
   }
+  frame.level_outcome = std::exchange(level_outcome_, std::nullopt);
   for (const GameCrash& crash : crashes) {
     refuse_crashing_joins(frame, crash);
     if (crash.tick != tick_) {

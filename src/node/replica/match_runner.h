@@ -37,6 +37,10 @@ class MatchRunner {
   // The second requires MatchGame::has_tick_outputs, and completes and encodes the frame.
   void start_frame(Term term, bool is_catching_up, std::span<const GameCrash> crashes);
   Status finish_frame(Term term);
+  // For the next `start_frame`.
+  void set_level_outcome(std::optional<LevelOutcome> outcome) {
+    level_outcome_ = std::move(outcome);
+  }
   // Drops the frame that has been started, if there is one.
   void cancel_frame();
   // Returns the change by which that frame gives the seat of `player` to a new holder, or null.
@@ -90,6 +94,7 @@ class MatchRunner {
   Tick tick_;
   // A started frame that has outlasted its task, after which the shared one is overwritten.
   std::optional<Frame> started_frame_;
+  std::optional<LevelOutcome> level_outcome_;
   Duration start_duration_{};  // Of `start_frame`, from the game's request on.
 };
 

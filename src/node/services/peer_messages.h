@@ -35,6 +35,7 @@ enum class RpcMethod : std::uint8_t {
   kProbeLatency = 29,
   kReadHistory = 31,
   kReadFinalLog = 42,
+  kReadLevelOutcome = 47,
   kRelayMessage = 49,
   kExchangeRecords = 60,
   kPingNode = 61,

@@ -273,6 +273,12 @@ void serve_primary_requests(WorkerContext& context, MatchTable& matches) {
         HostedMatch* const match = matches.find_replica(request.replica_id);
         answer_history_request(match == nullptr ? nullptr : match->find_events(), request, respond);
       });
+  context.rpc.serve<ReadLevelOutcomeRequest>(
+      [&matches](const ReadLevelOutcomeRequest& request,
+                 const Callback<ReadLevelOutcomeRequest::Response>& respond) {
+        const HostedMatch* const match = matches.find_replica(request.replica_id);
+        respond(match == nullptr ? std::nullopt : match->find_level_outcome(request.level));
+      });
   context.rpc.serve<ReadFinalLogRequest>(
       [&matches](const ReadFinalLogRequest& request,
                  const Callback<ReadFinalLogRequest::Response>& respond) {

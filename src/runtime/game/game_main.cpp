@@ -9,6 +9,7 @@
 
 #include "runtime/game/game_priority.h"
 #include "runtime/system/background_threads.h"
+#include "runtime/system/detached_thread.h"
 
 namespace tickwire {
 namespace {
@@ -43,6 +44,24 @@ void run_at_low_priority(std::uint32_t earlier_request_count,
   }
 }
 
+// The thread is detached, because a load that has timed out may never return.
+LevelLoad start_level_load(const std::string& /*name*/, const std::function<LoadedLevel()>& load) {
+  const auto promise = std::make_shared<std::promise<LoadedLevel>>();
+  const auto future = std::make_shared<std::future<LoadedLevel>>(promise->get_future());
+  if (!start_detached_thread([promise, load] {
+        lower_thread_priority(gettid(), /*earlier_request_count=*/0);
+        promise->set_value(load());
+      })) {
+    promise->set_value(Status(StatusCode::kResourceExhausted, "cannot start a thread"));
+  }
+  return [future](bool waits) -> std::optional<LoadedLevel> {
+    if (!waits && future->wait_for(0s) == std::future_status::timeout) {
+      return std::nullopt;
+    }
+    return future->get();
+  };
+}
+
 }  // namespace
 
 void serve_game(const GameDefinition& game, WorkerConnection& connection,
@@ -54,6 +73,7 @@ void serve_game(const GameDefinition& game, WorkerConnection& connection,
     });
   }
   GameServer server(game, connection.get_memory().executing_player);
+  server.set_level_load_starter(start_level_load);
   for (auto request = connection.wait_for_request(); request.is_ok();
        request = connection.wait_for_request()) {
     if (!*request) {

@@ -97,6 +97,13 @@ class SelfCheckingGame::Instance final : public Game {
 
   void handle_end_request(TickContext& context) override { game_->handle_end_request(context); }
 
+  void set_level(std::unique_ptr<Level> level) override { game_->set_level(std::move(level)); }
+
+  void handle_level_load(TickContext& context, std::string_view name,
+                         const Status& status) override {
+    game_->handle_level_load(enter_tick(context), name, status);
+  }
+
   void step(TickContext& context) override {
     verify_condition(enter_tick(context).get_world().get_tick() == ++shadow_state_.tick,
                      "a tick was skipped or repeated");

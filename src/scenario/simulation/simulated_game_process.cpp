@@ -8,7 +8,22 @@ SimulatedGameProcess::SimulatedGameProcess(Host host)
     : host_(std::move(host)), server_(host_.game, executing_player_, [this](GameFault fault) {
         fault_ = fault;
         fault_player_ = executing_player_;
-      }) {}
+      }) {
+  server_.set_level_load_starter(
+      [this](const std::string& /*name*/, const std::function<LoadedLevel()>& load) -> LevelLoad {
+        return [this, load, end_time = host_.worker_time + host_.conditions.extra_load_cost](
+                   bool waits) -> std::optional<LoadedLevel> {
+          if (!waits && host_.worker_time < end_time) {
+            return std::nullopt;
+          }
+          level_wait_end_time_ = std::max(level_wait_end_time_, end_time);
+          if (host_.conditions.fails_game_load) {
+            return Status(StatusCode::kInternal, "an injected failure");
+          }
+          return load();
+        };
+      });
+}
 
 Duration SimulatedGameProcess::get_delay(const GameRequest& request) const {
   const CpuCosts& costs = host_.costs;
@@ -38,10 +53,14 @@ void SimulatedGameProcess::send_request(ByteSpan request, bool /*is_awaited*/) {
       ByteWriter(response_).write_bytes(part);
     }
   }
-  due_time_ = fault_ == GameFault::kHang ? kNever : host_.worker_time + get_delay(decoded);
+  due_time_ = fault_ == GameFault::kHang
+                  ? kNever
+                  : std::max(host_.worker_time, level_wait_end_time_) + get_delay(decoded);
+  const auto* const level_request = std::get_if<LoadLevelRequest>(&decoded);
   // A worker polls at once after any other request, which saves the event if the response is due.
-  is_activity_scheduled_ =
-      is_load || is_restore || std::holds_alternative<StartGameRequest>(decoded);
+  is_activity_scheduled_ = is_load || is_restore ||
+                           std::holds_alternative<StartGameRequest>(decoded) ||
+                           (level_request != nullptr && level_request->waits);
   if (is_activity_scheduled_) {
     host_.schedule_activity(due_time_);
   }

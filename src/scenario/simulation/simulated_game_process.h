@@ -40,7 +40,8 @@ class SimulatedGameProcess final : public GameProcess {
   std::atomic<PlayerIndex> executing_player_ = kNoPlayer;
   GameServer server_;
   Bytes response_;
-  TimePoint due_time_ = kNever;  // Of the response or the fault.
+  TimePoint level_wait_end_time_ = TimePoint::min();  // No response precedes it.
+  TimePoint due_time_ = kNever;                       // Of the response or the fault.
   bool is_activity_scheduled_ = false;
   std::optional<GameFault> fault_;
   PlayerIndex fault_player_ = kNoPlayer;

@@ -68,7 +68,7 @@ std::string misuse_api() {
   double number = 0.5;
   tw_server* other = nullptr;
   tw_error error{};
-  std::string text = describe_status(tw_server_spawn(server, 3, &id));
+  std::string text = describe_status(tw_server_spawn(server, 10, &id));
   text += describe_status(tw_server_spawn(server, kSecretType, &id));
   text += describe_status(tw_server_spawn(server, kBulletType, nullptr));
   text += describe_status(tw_server_spawn_predicted(server, kBulletType, &id));
@@ -90,6 +90,9 @@ std::string misuse_api() {
   text += describe_status(tw_server_save(server, nullptr, 0));
   text += describe_status(tw_server_handle_request(server, 0, handle_call, nullptr));
   text += describe_status(tw_server_destroy(server));
+  text += describe_status(tw_server_set_ai_input(server, 0, nullptr, 0));
+  text += describe_status(tw_server_request_level(server, ""));
+  text += describe_status(tw_server_complete_preload(server));
   tw_server_attach(TW_SERVER_API_VERSION, &other, &error);
   return text + error.message;
 }

@@ -4,7 +4,8 @@ extends Node
 
 enum Call {
 	LOAD, RESTORE, SAVE, START, JOIN, DISCONNECT, RECONNECT, LEAVE, BACKEND_COMMAND, INPUT,
-	MISSING_INPUT, PLAYER_COMMAND, STEP, END_REQUEST,
+	MISSING_INPUT, PLAYER_COMMAND, STEP, END_REQUEST, LEVEL_OUTCOME, PRELOAD_LEVEL, SET_LEVEL,
+	DISCARD_LEVEL,
 }
 enum LeaveReason { QUIT, TIMED_OUT, KICKED, CRASHED_GAME }
 enum Audience { ALL, GROUP, PLAYER }
@@ -60,6 +61,9 @@ func get_round_trip_time_ms(player):
 func log_message(level, message: String) -> void:
 	_library.run("log", [_handle, level, message])
 
+func request_level(level_name: String) -> void:
+	_library.run("request_level", [_handle, level_name])
+
 func set_ai_player_count(count) -> void:
 	_library.run("set_ai_player_count", [_handle, count])
 
@@ -111,6 +115,12 @@ func _dispatch_call(kind, call_tick, catches_up, player, avatar, bytes, details)
 		Call.PLAYER_COMMAND: _handle_player_command(player, bytes)
 		Call.STEP: _step()
 		Call.END_REQUEST: _handle_end_request()
+		Call.LEVEL_OUTCOME: _handle_level_outcome(details[4], bytes.get_string_from_utf8())
+		Call.SET_LEVEL: _set_level(details[3], details[4])
+		Call.DISCARD_LEVEL: _discard_level(details[3])
+		Call.PRELOAD_LEVEL:
+			if _preload_level(details[3], details[4]):
+				_library.run("complete_preload", [_handle])
 
 func _load_level(): pass
 func _start_match(): pass
@@ -124,5 +134,9 @@ func _handle_missing_input(_player): pass
 func _handle_player_command(_player, _command): pass
 func _step(): pass
 func _handle_end_request(): pass
+func _preload_level(_level_id, _level_name): return true
+func _set_level(_level_id, _level_name): pass
+func _discard_level(_level_id): pass
+func _handle_level_outcome(_level_name, _error): pass
 func _save_state(): return PoolByteArray()
 func _restore_state(_saved): pass
