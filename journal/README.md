@@ -50,6 +50,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [How does a standby follow a game that is not deterministic?](state-frames.md)
 - [What replication costs beyond a standalone node](replication-cost.md)
 - [Where does the game's code run?](game-processes.md)
+- [What a shooter needs from the game interface](game-interface.md)
 - [Game::restore off the worker's thread](restore-thread.md)
 - [How does the frame stream carry 64 KiB per tick?](large-frames.md)
 - [What a game learns about its match: id, round trips, log, primary](game-context.md)

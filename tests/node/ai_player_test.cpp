@@ -74,6 +74,7 @@ class AiPlayerTest : public ClusterTest, public testing::WithParamInterface<bool
 
   // Returns how far each avatar walks per tick, by seat.
   std::vector<int> measure_speeds(const Client& client) {
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the view changes.
     const World before = client.get_view();
     cluster->run_for(200ms);
     const World& after = client.get_view();
@@ -93,6 +94,7 @@ class AiPlayerTest : public ClusterTest, public testing::WithParamInterface<bool
 TEST_P(AiPlayerTest, InputsAreClampedAndContinueAfterAFailover) {
   const Client& client = start_match();
   EXPECT_THAT(measure_speeds(client), ElementsAre(3, 3));
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the view changes.
   const World before = client.get_view();
 
   cluster->find_node(cluster->get_record("m").config.primary.worker.node).kill();

@@ -11,8 +11,8 @@ using testing::SizeIs;
 // The parameter is true if the other cluster has acknowledged a match with the same id.
 class WrongStoreTest : public ResultTest, public testing::WithParamInterface<bool> {
  protected:
-  static constexpr SimulatedClusterOptions kOptions{.cluster = {.node_count = 4},
-                                                    .outbox_retention = 2min};
+  static inline const SimulatedClusterOptions kOptions{.cluster = {.node_count = 4},
+                                                       .outbox_retention = 2min};
 
   void SetUp() override {
     SimulatedClusterOptions options = kOptions;
