@@ -30,8 +30,8 @@ ControlResponse merge_pages(ApiConnection& api, const Request& request,
 
 ControlResponse fetch_all_pages(ApiConnection& api, ListMatchesRequest request) {
   return merge_pages(api, request, &MatchPage::matches, [&](const MatchPage& page) {
-    request.after_match_id = page.matches.empty() ? "" : page.matches.back().match_id;
-    return page.has_more && !page.matches.empty();
+    request.after_match_id = page.next_after_match_id;
+    return !page.next_after_match_id.empty();
   });
 }
 
@@ -43,15 +43,16 @@ ControlResponse fetch_all_pages(ApiConnection& api, ListWorkersRequest request) 
 }
 
 Status print_all_events(ApiConnection& api, ReadEventsRequest request, bool prints_json) {
+  bool needs_comma = false;
   for (bool is_first_page = true;; is_first_page = false) {
     const ControlResponse response = api.call(request);
     TICKWIRE_RETURN_IF_ERROR(response.status);
     const auto& page = std::get<EventPage>(response.body);
-    const bool is_final = page.is_last_page || page.events.empty();
+    const bool is_final = page.is_last_page ||
+                          (page.next_sequence <= request.first_sequence && request.wait_time == 0s);
     std::string text;
     if (prints_json) {
       text = is_first_page ? "{\n  \"events\": [" : "";
-      bool needs_comma = !is_first_page;
       for (const Json body = encode_response_body(response.body);
            const Json& event : body["events"]) {
         text += (std::exchange(needs_comma, true) ? ",\n    " : "\n    ") + format_json(event);
@@ -66,13 +67,14 @@ Status print_all_events(ApiConnection& api, ReadEventsRequest request, bool prin
       text.erase(0, is_first_page ? 0 : text.find('\n') + 1);  // The table's heading.
     }
     fmt::print("{}", text);
+    std::fflush(stdout);
     if (is_final) {
       if (page.may_lack_events && !prints_json) {
         fmt::print(stderr, "warning: the events may be incomplete; see `match result`\n");
       }
       return {};
     }
-    request.first_sequence = page.events.back().event.sequence + 1;
+    request.first_sequence = page.next_sequence;
   }
 }
 

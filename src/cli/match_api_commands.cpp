@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/parameter_option.h"
 #include "cli/response_text.h"
+#include "runtime/http/api_fields.h"
 #include "runtime/system/text_encoding.h"
 
 namespace tickwire {
@@ -54,6 +55,85 @@ std::string describe_parameters(const GameDefinition& game) {
   return text;
 }
 
+void add_label_option(CLI::App& command, MatchLabels& labels, const std::string& description) {
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--label",
+          [&labels](const std::vector<std::string>& elements) {
+            const std::optional<MatchLabels> parsed = parse_labels(elements);
+            labels = parsed ? *parsed
+                            : throw CLI::ValidationError("--label",
+                                                         "must be NAME=VALUE, with distinct names");
+          },
+          description)
+      ->type_name("NAME=VALUE")
+      ->allow_extra_args(false);
+}
+
+void add_list_command(CommandLine& command_line) {
+  const auto [command, request] = add_request_command<ListMatchesRequest>(
+      command_line, "list", "List running and recent matches");
+  MatchFilter& filter = request.filter;
+  const std::vector<std::string>& phases = get_phase_names();
+  command
+      .add_option_function<std::string>(
+          "--phase",
+          [&filter, &phases](const std::string& name) {
+            filter.phase =
+                static_cast<MatchPhase>(std::ranges::find(phases, name) - phases.begin());
+          },
+          "Only matches in this phase")
+      ->check(CLI::IsMember(phases));
+  command.add_option("--acknowledged", filter.is_acknowledged,
+                     "Only matches whose result is (true) or is not (false) acknowledged");
+  command.add_option("--build", filter.build, "Only matches of this build");
+  add_label_option(command, filter.labels, "Only matches with this label; may be repeated");
+  command
+      .add_option("--min-free-seats", filter.min_free_seats,
+                  "Only running matches with so many free seats")
+      ->check(CLI::Range(std::size_t{0}, kMaxPlayerCount));
+}
+
+void add_completions_command(CommandLine& command_line) {
+  const auto [command, request] = add_request_command<ReadCompletionsRequest>(
+      command_line, "completions", "Print one page of the feed of finished and unresolved matches");
+  command.add_option_function<std::string>(
+      "--cursor",
+      [&cursor = request.cursor](const std::string& text) {
+        const std::optional<FeedCursor> parsed = parse_feed_cursor(text);
+        cursor = parsed ? *parsed
+                        : throw CLI::ValidationError(
+                              "--cursor", "must be a cursor that this command has printed");
+      },
+      "Continue after an earlier page");
+  command.add_option_function<int>(
+      "--wait-s",
+      [&time = request.wait_time](int seconds) { time = std::chrono::seconds(seconds); },
+      "Wait this long for an entry");
+  command.add_flag("--include-acknowledged", request.includes_acknowledged,
+                   "Also print the acknowledged matches");
+}
+
+void add_events_command(CommandLine& command_line) {
+  const auto [command, request] =
+      add_request_command<ReadEventsRequest>(command_line, "events", "Print the saved events");
+  command.add_option("--first-sequence", request.first_sequence, "Skip earlier events")
+      ->check(CLI::PositiveNumber.description(""));
+  command
+      .add_option_function<std::vector<std::uint16_t>>(
+          "--type",
+          [&types = request.types](const std::vector<std::uint16_t>& indices) {
+            for (const std::uint16_t index : indices) {
+              types.push_back({index});
+            }
+          },
+          "Only events of this type; may be repeated")
+      ->allow_extra_args(false);
+  command.add_flag_callback(
+      "--follow", [&time = request.wait_time] { time = kMaxWaitTime; },
+      "Print new events until the match is over");
+}
+
 void add_create_command(CommandLine& command_line) {
   const auto [command, request] = add_request_command<CreateMatchRequest>(
       command_line, "create",
@@ -75,6 +155,7 @@ void add_create_command(CommandLine& command_line) {
       ->check(CLI::NonNegativeNumber.description(""));
   command.add_option("--build", spec.build,
                      "The game build (default: that of the node at --api-url)");
+  add_label_option(command, spec.labels, "A label for `match list`; may be repeated");
   add_parameter_option(command, game, spec);
   command.footer(describe_parameters(game));
 }
@@ -98,7 +179,8 @@ void add_token_command(CommandLine& command_line) {
 void add_match_api_commands(CommandLine& command_line) {
   add_create_command(command_line);
   add_token_command(command_line);
-  add_request_command<ListMatchesRequest>(command_line, "list", "List running and recent matches");
+  add_list_command(command_line);
+  add_completions_command(command_line);
   const auto send = add_request_command<SendCommandRequest>(command_line, "command",
                                                             "Pass a backend command to the game");
   send.command.add_option("command", send.request.command, "Text for the game")->required();
@@ -110,11 +192,7 @@ void add_match_api_commands(CommandLine& command_line) {
   const auto abort = add_request_command<AbortMatchRequest>(
       command_line, "abort", "Abort a match, also one that cannot play");
   abort.command.add_option("--reason", abort.request.reason, "Recorded in the match's end_reason");
-  const auto events =
-      add_request_command<ReadEventsRequest>(command_line, "events", "Print the saved events");
-  events.command
-      .add_option("--first-sequence", events.request.first_sequence, "Skip earlier events")
-      ->check(CLI::PositiveNumber.description(""));
+  add_events_command(command_line);
   add_request_command<GetResultRequest>(command_line, "result",
                                         "Print the result of a match that is over");
   add_request_command<AcknowledgeResultRequest>(

@@ -1,5 +1,6 @@
 #include "cli/response_text.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <map>
@@ -40,6 +41,7 @@ std::string format_body(const MatchStatus& status) {
   Rows rows{{"match", summary.match_id},
             {"incarnation", fmt::format("{:016x}", summary.incarnation)},
             {"phase", format_phase(summary)},
+            {"build", escape_text(summary.build)},
             {"term", std::to_string(summary.term)},
             {"primary", format_replica(summary.primary)}};
   for (const ReplicaEndpoint& standby : summary.standbys) {
@@ -51,6 +53,18 @@ std::string format_body(const MatchStatus& status) {
   if (summary.desired_voter_count > 0) {
     rows.push_back(
         {"voters", fmt::format("{} of {}", summary.count_voters(), summary.desired_voter_count)});
+  }
+  if (!summary.labels.empty()) {
+    rows.push_back({"labels", fmt::format("{}", fmt::join(format_labels(summary.labels), ","))});
+  }
+  for (const auto& [name, time] :
+       {std::pair("created", summary.creation_time), std::pair("finished", summary.end_time)}) {
+    if (time) {
+      rows.push_back({name, fmt::format("{:%FT%TZ}", fmt::gmtime(time->time_since_epoch() / 1s))});
+    }
+  }
+  if (summary.free_seat_count) {
+    rows.push_back({"free seats", std::to_string(*summary.free_seat_count)});
   }
   if (const auto& progress = status.progress) {
     rows.push_back({"tick", fmt::format("{} replicated, {} saved", progress->replicated_tick,
@@ -77,6 +91,17 @@ std::string format_body(const MatchPage& page) {
                     format_phase(match)});
   }
   return format_table(rows);
+}
+
+std::string format_body(const CompletionPage& page) {
+  Rows rows{{"MATCH", "PHASE", "RESULT"}};
+  for (const auto& [match, result] : page.completions) {
+    rows.push_back(
+        {match.match_id, format_phase(match), result ? escape_text(result->result) : "-"});
+  }
+  return fmt::format("{}\nnext cursor: {}{}\n", format_table(rows),
+                     format_feed_cursor(page.next_cursor),
+                     page.has_restarted ? " (the feed was read from its start)" : "");
 }
 
 // One line per reason, because one cause can affect every node.

@@ -479,6 +479,10 @@ const SeatTable& Match::get_seat_table() const { return parts_->state.seats; }
 
 const LevelState& Match::get_levels() const { return parts_->state.levels; }
 
+std::size_t Match::count_free_seats() const {
+  return get_spec().player_capacity - get_seat_table().count_players();
+}
+
 const CommandTable& Match::get_command_table() const { return parts_->state.commands; }
 
 const EventLog& Match::get_event_log() const { return parts_->state.events; }

@@ -10,6 +10,7 @@ namespace {
 constexpr std::uint64_t kFaultInjectionFlag = 1;
 constexpr std::uint64_t kDownlinkCapFlag = 2;
 constexpr std::uint64_t kIdentityFlag = 4;
+constexpr std::uint64_t kLabelsFlag = 8;
 
 auto tie_fixed_fields(auto& spec) {
   return std::tie(spec.match_id, spec.build, spec.seed, spec.player_capacity,
@@ -39,12 +40,16 @@ void Serializer<MatchSpec>::write(ByteWriter& writer, const MatchSpec& spec) {
   const bool has_cap = spec.max_downlink_kbit_s != 0;
   const bool has_identity = spec.identity.incarnation != 0;
   writer.write_varint((spec.allows_fault_injection ? kFaultInjectionFlag : 0) |
-                      (has_cap ? kDownlinkCapFlag : 0) | (has_identity ? kIdentityFlag : 0));
+                      (has_cap ? kDownlinkCapFlag : 0) | (has_identity ? kIdentityFlag : 0) |
+                      (spec.labels.empty() ? 0 : kLabelsFlag));
   if (has_cap) {
     write_values(writer, spec.max_downlink_kbit_s);
   }
   if (has_identity) {
     write_values(writer, spec.identity);
+  }
+  if (!spec.labels.empty()) {
+    write_values(writer, spec.labels);
   }
 }
 
@@ -60,7 +65,11 @@ void Serializer<MatchSpec>::read(ByteReader& reader, MatchSpec& spec) {
   if ((flags & kIdentityFlag) != 0) {
     read_values(reader, spec.identity);
   }
-  if ((flags & ~(kFaultInjectionFlag | kDownlinkCapFlag | kIdentityFlag)) != 0) {
+  spec.labels.clear();
+  if ((flags & kLabelsFlag) != 0) {
+    read_values(reader, spec.labels);
+  }
+  if ((flags & ~(kFaultInjectionFlag | kDownlinkCapFlag | kIdentityFlag | kLabelsFlag)) != 0) {
     reader.fail();
   }
 }
@@ -77,6 +86,19 @@ Status validate_identifier(std::string_view label, std::string_view value) {
                       label, static_cast<unsigned char>(*invalid), invalid - value.begin());
   }
   return {};
+}
+
+Status validate_labels(const MatchLabels& labels) {
+  std::size_t byte_count = 0;
+  for (const auto& [name, value] : labels) {
+    TICKWIRE_RETURN_IF_ERROR(validate_identifier("the name of a label", name));
+    TICKWIRE_RETURN_IF_ERROR(validate_identifier("the label " + name, value));
+    byte_count += name.size() + value.size();
+  }
+  TICKWIRE_RETURN_IF_ERROR(
+      validate_range<std::size_t>("the number of labels", labels.size(), 0, kMaxLabelCount));
+  return validate_range<std::size_t>("the size of the labels in bytes", byte_count, 0,
+                                     kMaxLabelBytes);
 }
 
 Status validate_downlink_cap(int max_downlink_kbit_s) {

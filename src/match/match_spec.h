@@ -24,6 +24,12 @@ struct MatchIdentity {
   bool operator==(const MatchIdentity&) const = default;
 };
 
+// The backend's own names and values for a match, by which it can filter the list.
+using MatchLabels = std::map<std::string, std::string>;
+inline constexpr std::size_t kMaxLabelCount = 8;
+// They are in every copy of the match's record.
+inline constexpr std::size_t kMaxLabelBytes = 256;
+
 // Everything that is fixed when a match is created.
 struct MatchSpec {
   std::string match_id;
@@ -39,11 +45,12 @@ struct MatchSpec {
   // Per client, with IP and UDP headers. 0 means no cap.
   int max_downlink_kbit_s = 0;
   MatchIdentity identity;
+  MatchLabels labels{};
 
   bool operator==(const MatchSpec&) const = default;
 };
 
-// The last fixed field is a set of flags, which say whether `max_downlink_kbit_s` and `identity`
+// The last fixed field is a set of flags, which say which of the later fields
 // follow. So a spec without them has the same encoding and hash as in version 1 of each format.
 template <>
 struct Serializer<MatchSpec> {
@@ -54,6 +61,9 @@ struct Serializer<MatchSpec> {
 // Match ids and player ids have 1 to kMaxIdentifierBytes characters from A-Z, a-z, 0-9, and "-_.:".
 // `label` names the value in the error.
 Status validate_identifier(std::string_view label, std::string_view value);
+
+// Names and values are identifiers.
+Status validate_labels(const MatchLabels& labels);
 
 // Accepts 0, and the range above.
 Status validate_downlink_cap(int max_downlink_kbit_s);

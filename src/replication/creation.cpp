@@ -16,7 +16,7 @@ constexpr Duration kMaxLoadTimeWhileLeaving = 1s;
 }  // namespace
 
 Creation::Creation(ReplicaState& state, FollowerSet& spares, const RecordIdentity& identity,
-                   TimePoint now)
+                   const Bytes& extension, TimePoint now)
     : state_(state),
       spares_(spares),
       witnesses_(state),
@@ -24,6 +24,7 @@ Creation::Creation(ReplicaState& state, FollowerSet& spares, const RecordIdentit
       timeout_time_(now + kSeedingTimeout),
       poll_time_(now) {
   static_cast<RecordIdentity&>(proposal_) = identity;
+  proposal_.extension = extension;
   proposal_.term = 1;
   proposal_.primary = state.options.endpoint;
   check(identity.incarnation == state.voter.get_incarnation(),

@@ -10,7 +10,8 @@ namespace tickwire::replication {
 class Creation {
  public:
   // Both references must outlive the role.
-  Creation(ReplicaState& state, FollowerSet& spares, const RecordIdentity& identity, TimePoint now);
+  Creation(ReplicaState& state, FollowerSet& spares, const RecordIdentity& identity,
+           const Bytes& extension, TimePoint now);
 
   // Returns an error if the match cannot be created. Its registration has not started then.
   Status update(TimePoint now);

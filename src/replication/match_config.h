@@ -109,7 +109,7 @@ struct MatchOutcome {
 // The field list is frozen, because witnesses of any release store and forward it.
 struct MatchConfig : RecordIdentity, ReplicaConfiguration, MatchOutcome {
   std::uint64_t attempt_id = 0;  // Random. A proposer recognises its own proposal by it.
-  Bytes extension;  // The game crashes, and the fields of later releases. Voters preserve it.
+  Bytes extension;  // The game crashes, MatchAttributes and later fields. Voters preserve it.
 
   TICKWIRE_FIELDS(incarnation, build, spec_hash, stated_defaults, standby_count, term, primary,
                   standbys, witnesses, min_tick, first_revisions, linked_revision, phase,

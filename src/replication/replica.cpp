@@ -47,8 +47,8 @@ Replica::Replica(ReplicaOptions options, ReplicaHost& host, Voter& voter, TimePo
 
 Replica::~Replica() = default;
 
-void Replica::create_match(const RecordIdentity& identity, TimePoint now) {
-  implementation_->start_creation(identity, now);
+void Replica::create_match(const RecordIdentity& identity, TimePoint now, const Bytes& extension) {
+  implementation_->start_creation(identity, extension, now);
   implementation_->update(now);
 }
 

@@ -78,7 +78,7 @@ class Replica {
   // standbys, but at least one; if they only lack capacity, it is refused. The role stays
   // kCreating until ReplicaHost::register_match has answered. No standby is
   // placed before `finish_game_load`, so that a level that cannot load costs one attempt.
-  void create_match(const RecordIdentity& identity, TimePoint now);
+  void create_match(const RecordIdentity& identity, TimePoint now, const Bytes& extension = {});
 
   // Reports that the host has an instance of the game, which in kCreating is at tick 0. A seed
   // waits for that, unless the match has no other standby. After an error the replica ends in

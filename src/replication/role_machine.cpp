@@ -117,9 +117,10 @@ void RoleMachine::update_role(TimePoint now) {
   }
 }
 
-void RoleMachine::start_creation(const RecordIdentity& identity, TimePoint now) {
+void RoleMachine::start_creation(const RecordIdentity& identity, const Bytes& extension,
+                                 TimePoint now) {
   check(get_role() == ReplicaRole::kEmpty, "create_match requires the role kEmpty");
-  role_.emplace<Creation>(state_, followers_, identity, now);
+  role_.emplace<Creation>(state_, followers_, identity, extension, now);
 }
 
 void RoleMachine::finish_game_load(Status status, TimePoint now) {

@@ -21,7 +21,7 @@ class RoleMachine : public VoterListener {
   void update(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const { return deadline_; }
 
-  void start_creation(const RecordIdentity& identity, TimePoint now);
+  void start_creation(const RecordIdentity& identity, const Bytes& extension, TimePoint now);
   void finish_game_load(Status status, TimePoint now);
   void provide_seed(ReplicaId spare_id, Bytes seed);
   void finish_seed_load(Status status, TimePoint now);

@@ -4,6 +4,8 @@
 
 #include "common/error.h"
 #include "match/event_log.h"
+#include "store/completion_feed.h"
+#include "store/match_search.h"
 
 namespace tickwire {
 namespace {
@@ -50,13 +52,96 @@ MatchReceipt make_receipt(const MatchRow& row, std::size_t copy_count) {
 void refresh_live_time(SqlTransaction& transaction, const MatchReport& report, const MatchRow& row,
                        WallTime now) {
   if (report.activity == MatchActivity::kLive && !row.has_final_record()) {
-    transaction.enqueue(R"(UPDATE tickwire_unfinished_matches SET live_time = $3
+    transaction.enqueue(R"(UPDATE tickwire_unfinished_matches SET live_time = $3,
+                             free_seat_count = CASE WHEN $4 = 0 THEN free_seat_count ELSE $5 END
                            WHERE match_id = $1 AND ordinal = $2)",
-                        report.match_id, row.ordinal, now);
+                        report.match_id, row.ordinal, now, report.free_seat_count.has_value(),
+                        report.free_seat_count.value_or(0));
   }
 }
 
+std::vector<Upload> select_uploads(SqlTransaction& transaction, const MatchRow& row) {
+  std::vector<Upload> uploads;
+  for (const auto& [header, next_event, is_finished] :
+       transaction.execute<Bytes, EventSequence, bool>(
+           R"(SELECT header, next_event, is_finished FROM tickwire_uploads
+              WHERE match_id = $1 AND ordinal = $2 ORDER BY upload_index)",
+           row.match.match_id, row.ordinal)) {
+    uploads.push_back({{}, next_event, is_finished});
+    if (!deserialize(header, uploads.back().copy)) {
+      transaction.fail(make_error(StatusCode::kDataLoss,
+                                  R"(the store has a malformed upload of match "{}")",
+                                  row.match.match_id));
+    }
+  }
+  return uploads;
+}
+
+// Merges the finished uploads, and `candidate` if given. Indices are those of `uploads`.
+MergedCopies merge_uploads(const std::vector<Upload>& uploads, const MatchConfig& record,
+                           const ResultCopy* candidate = nullptr) {
+  std::vector<ResultCopy> copies;
+  std::vector<std::size_t> upload_indices;
+  for (std::size_t index = 0; index < uploads.size(); ++index) {
+    if (uploads[index].is_finished) {
+      copies.push_back(uploads[index].copy);
+      copies.back().events.end = uploads[index].next_event;
+      upload_indices.push_back(index);
+    }
+  }
+  if (candidate != nullptr) {
+    copies.push_back(*candidate);
+    upload_indices.push_back(uploads.size());
+  }
+  MergedCopies merged = merge_copies(record, copies);
+  for (EventSource& source : merged.sources) {
+    source.copy_index = upload_indices[source.copy_index];
+  }
+  return merged;
+}
+
 }  // namespace
+
+std::vector<MatchRow> query_match_rows(SqlTransaction& transaction,
+                                       const std::string& free_seat_count,
+                                       const std::string& clauses,
+                                       std::span<const SqlParameter> parameters) {
+  std::vector<MatchRow> rows;
+  for (auto& columns :
+       transaction.execute_with<std::string, std::size_t, std::uint64_t, std::string, Bytes,
+                                std::uint64_t, bool, WallTime, unsigned, std::size_t>(
+           fmt::format(
+               "SELECT match_id, ordinal, revision, phase, record, result_revision, is_complete, "
+               "acknowledgement_time, read_state, {} FROM tickwire_matches {}",
+               free_seat_count, clauses),
+           parameters)) {
+    MatchRow& row = rows.emplace_back();
+    StoredMatch& match = row.match;
+    std::string phase;
+    Bytes record;
+    std::tie(match.match_id, row.ordinal, match.revision, phase, record, match.result_revision,
+             row.is_complete, row.acknowledgement_time, match.read_state, match.free_seat_count) =
+        std::move(columns);
+    match.owns_id = row.ordinal == 0;
+    match.is_unresolved = phase == to_string(MatchPhase::kUnresolved);
+    match.is_acknowledged = row.acknowledgement_time != WallTime();
+    if (!deserialize(record, match.record)) {
+      transaction.fail(make_error(StatusCode::kDataLoss,
+                                  R"(the store has a malformed record of match "{}")",
+                                  match.match_id));
+    }
+  }
+  return rows;
+}
+
+// A complete result changes only by its deletion.
+std::optional<StoredResult> read_complete_result(SqlTransaction& transaction, const MatchRow& row) {
+  if (!row.is_complete || row.match.is_acknowledged) {
+    return std::nullopt;
+  }
+  StoredResult result = merge_uploads(select_uploads(transaction, row), row.match.record).result;
+  return result.may_lack_events ? std::nullopt : std::optional(std::move(result));
+}
 
 std::optional<MatchReceipt> apply_repeated_report(SqlTransaction& transaction,
                                                   const ClusterRow& cluster,
@@ -94,36 +179,24 @@ LockedMatch::LockedMatch(SqlTransaction& transaction, const ClusterRow& cluster,
   for (MatchRow& row :
        select_match_rows(transaction_, "WHERE match_id = $1 ORDER BY ordinal", match_id)) {
     if (!incarnation || row.match.record.incarnation == *incarnation) {
-      has_row_ = true;
-      row_ = std::move(row);
+      saved_row_ = row_ = std::move(row);
       break;
     }
     row_.ordinal = row.ordinal + 1;
     row_.match.owns_id = false;
   }
-  if (!has_row_) {
-    return;
-  }
-  for (const auto& [header, next_event, is_finished] :
-       transaction_.execute<Bytes, EventSequence, bool>(
-           R"(SELECT header, next_event, is_finished FROM tickwire_uploads
-              WHERE match_id = $1 AND ordinal = $2 ORDER BY upload_index)",
-           match_id, row_.ordinal)) {
-    uploads_.push_back({{}, next_event, is_finished});
-    if (!deserialize(header, uploads_.back().copy)) {
-      transaction_.fail(make_error(StatusCode::kDataLoss,
-                                   R"(the store has a malformed upload of match "{}")", match_id));
-    }
+  if (saved_row_) {
+    uploads_ = select_uploads(transaction_, row_);
   }
 }
 
 MatchLookup LockedMatch::get_lookup() const {
-  const bool has_result = has_row_ && !row_.match.is_acknowledged;
+  const bool has_result = has_row() && !row_.match.is_acknowledged;
   StoredMatch match = row_.match;
   // The outcome may be among the rows that the nodes have yet to restore.
   match.is_unresolved &= !cluster_.is_recovering;
-  return {has_row_ ? std::optional(std::move(match)) : std::nullopt,
-          has_result ? merge_uploads(row_.match.record).result : StoredResult{},
+  return {has_row() ? std::optional(std::move(match)) : std::nullopt,
+          has_result ? merge_uploads(uploads_, row_.match.record).result : StoredResult{},
           cluster_.is_recovering, cluster_.prune_watermark};
 }
 
@@ -132,7 +205,7 @@ std::vector<StoredEvent> LockedMatch::read_events(const StoreReadEvents& request
   if (row_.match.is_acknowledged) {
     return events;
   }
-  const std::vector<EventSource> sources = merge_uploads(row_.match.record).sources;
+  const std::vector<EventSource> sources = merge_uploads(uploads_, row_.match.record).sources;
   EventSequence next = request.first_sequence;
   std::size_t payload_bytes = 0;
   while (events.size() < request.limit) {
@@ -173,7 +246,7 @@ std::vector<StoredEvent> LockedMatch::read_events(const StoreReadEvents& request
 
 MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence first_event,
                                        std::span<const UploadPage> pages) {
-  const bool is_new = !has_row_;
+  const bool is_new = !has_row();
   std::vector<std::optional<EventSequence>> next_events(report.copies.size());
   if (is_new && is_before_watermark(report, cluster_.prune_watermark)) {
     return {.is_pruned = true, .next_events = next_events};
@@ -186,7 +259,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
   StoredMatch& match = row_.match;
   const bool was_final = row_.has_final_record();
   bool is_changed = is_new || changes_row(report, row_);
-  const MergedCopies before = merge_uploads(row_.match.record);
+  const MergedCopies before = merge_uploads(uploads_, row_.match.record);
   if (is_new || has_newer_record(report, row_)) {
     match.revision = report.revision;
     match.record = report.record;
@@ -205,7 +278,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
     std::ranges::transform(report.copies, next_events.begin(), [&](const ResultCopy& copy) {
       return continue_upload(copy, first_event, pages);
     });
-    const MergedCopies after = merge_uploads(row_.match.record);
+    const MergedCopies after = merge_uploads(uploads_, row_.match.record);
     const bool has_new_content = !before.has_content_of(after);
     if (has_new_content || before.result.has_copy != after.result.has_copy) {
       ++match.result_revision;
@@ -225,8 +298,9 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
     save_row();
   }
   if (is_new && !row_.has_final_record()) {
-    transaction_.enqueue("INSERT INTO tickwire_unfinished_matches VALUES ($1, $2, $3)",
-                         match.match_id, row_.ordinal, cluster_.now);
+    transaction_.enqueue("INSERT INTO tickwire_unfinished_matches VALUES ($1, $2, $3, $4)",
+                         match.match_id, row_.ordinal, cluster_.now,
+                         report.free_seat_count.value_or(0));
   } else if (!was_final && row_.has_final_record()) {
     delete_live_time(transaction_, match.match_id, row_.ordinal);
   } else {
@@ -268,14 +342,14 @@ void LockedMatch::record_read(const StoreRecordRead& request) {
   const unsigned read_state = request.result_revision == match.result_revision
                                   ? kTracksReads | (match.read_state & ~request.read_parts)
                                   : kTracksReads | kUnreadParts;
-  if (has_row_ && std::exchange(match.read_state, read_state) != read_state) {
+  if (has_row() && std::exchange(match.read_state, read_state) != read_state) {
     save_row();
   }
 }
 
 Status LockedMatch::acknowledge_result(const StoreAcknowledge& request) {
   const StoredMatch& match = row_.match;
-  if (!has_row_ || match.is_acknowledged) {
+  if (!has_row() || match.is_acknowledged) {
     return {};
   }
   if (!row_.has_final_record() && !request.is_unresolved) {
@@ -306,34 +380,12 @@ Status LockedMatch::acknowledge_result(const StoreAcknowledge& request) {
   return {};
 }
 
-MergedCopies LockedMatch::merge_uploads(const MatchConfig& record,
-                                        const ResultCopy* candidate) const {
-  std::vector<ResultCopy> copies;
-  std::vector<std::size_t> upload_indices;
-  for (std::size_t index = 0; index < uploads_.size(); ++index) {
-    if (uploads_[index].is_finished) {
-      copies.push_back(uploads_[index].copy);
-      copies.back().events.end = uploads_[index].next_event;
-      upload_indices.push_back(index);
-    }
-  }
-  if (candidate != nullptr) {
-    copies.push_back(*candidate);
-    upload_indices.push_back(uploads_.size());
-  }
-  MergedCopies merged = merge_copies(record, copies);
-  for (EventSource& source : merged.sources) {
-    source.copy_index = upload_indices[source.copy_index];
-  }
-  return merged;
-}
-
 bool LockedMatch::needs_pages(const Upload& upload) const {
   ResultCopy uploaded_part = upload.copy;
   uploaded_part.events.end = upload.next_event;
   const auto fills_gap = [&](const MatchConfig& record) {
-    return merge_uploads(record, &uploaded_part).result.missing_events !=
-           merge_uploads(record, &upload.copy).result.missing_events;
+    return merge_uploads(uploads_, record, &uploaded_part).result.missing_events !=
+           merge_uploads(uploads_, record, &upload.copy).result.missing_events;
   };
   // The empty record supersedes no copy. A later upload can prove that its last events were saved.
   return fills_gap(row_.match.record) || fills_gap({});
@@ -385,15 +437,17 @@ void LockedMatch::set_acknowledged(bool is_acknowledged) {
 
 void LockedMatch::save_row() {
   const StoredMatch& match = row_.match;
-  has_row_ = true;
   transaction_.enqueue(
       R"(INSERT INTO tickwire_matches VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)
          ON CONFLICT (match_id, ordinal) DO UPDATE SET revision = $4, phase = $5, record = $6,
            result_revision = $7, is_complete = $8, acknowledgement_time = $9, read_state = $10)",
       match.match_id, row_.ordinal, match.record.incarnation, match.revision,
-      to_string(match.is_unresolved ? MatchPhase::kUnresolved : match.record.phase),
-      serialize(match.record), match.result_revision, row_.is_complete, row_.acknowledgement_time,
-      match.read_state);
+      to_string(match.get_phase()), serialize(match.record), match.result_revision,
+      row_.is_complete, row_.acknowledgement_time, match.read_state);
+  const MatchRow* const previous = saved_row_ ? &*saved_row_ : nullptr;
+  update_search_keys(transaction_, previous, &row_);
+  update_completion(transaction_, cluster_, previous, row_);
+  saved_row_ = row_;
   if (match.is_acknowledged && row_.is_complete && !uploads_.empty()) {
     delete_uploads(transaction_, match.match_id, row_.ordinal);
     uploads_.clear();

@@ -15,34 +15,30 @@ struct MatchRow {
   [[nodiscard]] bool has_final_record() const { return match.record.is_final(); }
 };
 
-// `clauses` follows "FROM tickwire_matches".
+inline constexpr std::size_t kMaxListedMatches = 10'000;
+
+// `clauses` follows "FROM tickwire_matches", and the SQL expression `free_seat_count` fills that
+// field.
+std::vector<MatchRow> query_match_rows(SqlTransaction& transaction,
+                                       const std::string& free_seat_count,
+                                       const std::string& clauses,
+                                       std::span<const SqlParameter> parameters);
+
 template <class... Parameters>
 std::vector<MatchRow> select_match_rows(SqlTransaction& transaction, const std::string& clauses,
                                         const Parameters&... parameters) {
-  std::vector<MatchRow> rows;
-  for (const auto& columns :
-       transaction.execute<std::string, std::size_t, std::uint64_t, std::string, Bytes,
-                           std::uint64_t, bool, WallTime, unsigned>(
-           "SELECT match_id, ordinal, revision, phase, record, result_revision, is_complete, "
-           "acknowledgement_time, read_state FROM tickwire_matches " +
-               clauses,
-           parameters...)) {
-    MatchRow& row = rows.emplace_back();
-    StoredMatch& match = row.match;
-    std::string phase;
-    Bytes record;
-    std::tie(match.match_id, row.ordinal, match.revision, phase, record, match.result_revision,
-             row.is_complete, row.acknowledgement_time, match.read_state) = columns;
-    match.owns_id = row.ordinal == 0;
-    match.is_unresolved = phase == to_string(MatchPhase::kUnresolved);
-    match.is_acknowledged = row.acknowledgement_time != WallTime();
-    if (!deserialize(record, match.record)) {
-      transaction.fail({StatusCode::kDataLoss,
-                        "the store has a malformed record of match \"" + match.match_id + "\""});
-    }
-  }
-  return rows;
+  return query_match_rows(transaction, "CAST(0 AS BIGINT)", clauses,
+                          SqlTransaction::convert_parameters(parameters...));
 }
+
+// Needs no lock. Has no value unless the result is complete and unacknowledged.
+std::optional<StoredResult> read_complete_result(SqlTransaction& transaction, const MatchRow& row);
+
+struct Upload {
+  ResultCopy copy;
+  EventSequence next_event = 0;  // The store has the copy's pages up to this event.
+  bool is_finished = false;      // It has all pages, or needs no further one.
+};
 
 // Locks a match id for the rest of the transaction, and reads and changes one of its incarnations.
 class LockedMatch {
@@ -51,7 +47,7 @@ class LockedMatch {
   LockedMatch(SqlTransaction& transaction, const ClusterRow& cluster, const std::string& match_id,
               std::optional<Incarnation> incarnation);
 
-  [[nodiscard]] bool has_row() const { return has_row_; }
+  [[nodiscard]] bool has_row() const { return saved_row_.has_value(); }
   [[nodiscard]] const StoredMatch& get_match() const { return row_.match; }
   [[nodiscard]] MatchLookup get_lookup() const;
   std::vector<StoredEvent> read_events(const StoreReadEvents& request);
@@ -63,15 +59,6 @@ class LockedMatch {
   Status acknowledge_result(const StoreAcknowledge& request);
 
  private:
-  struct Upload {
-    ResultCopy copy;
-    EventSequence next_event = 0;  // The store has the copy's pages up to this event.
-    bool is_finished = false;      // It has all pages, or needs no further one.
-  };
-
-  // Merges the finished uploads, and `candidate` if given. Indices are those of `uploads_`.
-  [[nodiscard]] MergedCopies merge_uploads(const MatchConfig& record,
-                                           const ResultCopy* candidate = nullptr) const;
   [[nodiscard]] bool needs_pages(const Upload& upload) const;
   std::optional<EventSequence> continue_upload(const ResultCopy& copy, EventSequence first_event,
                                                std::span<const UploadPage> pages);
@@ -83,8 +70,8 @@ class LockedMatch {
 
   SqlTransaction& transaction_;
   const ClusterRow& cluster_;
-  bool has_row_ = false;
   MatchRow row_;
+  std::optional<MatchRow> saved_row_;
   std::vector<Upload> uploads_;
 };
 

@@ -6,7 +6,8 @@
 
 #include "common/error.h"
 #include "match/event_log.h"
-#include "store/match_row.h"
+#include "store/completion_feed.h"
+#include "store/match_search.h"
 
 namespace tickwire {
 namespace {
@@ -14,7 +15,6 @@ namespace {
 // A change becomes visible some time after its transaction has read the clock.
 constexpr Duration kCursorOverlap = 2s;
 constexpr Duration kNodeRetention = 24h;
-constexpr std::size_t kMaxListedMatches = 10'000;
 
 Status validate_report(const MatchReport& report) {
   if (report.match_id.empty() || report.record.phase == MatchPhase::kUnresolved) {
@@ -169,13 +169,28 @@ class RequestHandler {
   }
 
   Response operator()(const StoreListMatches& request) {
-    const std::size_t limit = std::min(request.limit, kMaxListedMatches);
-    StoredMatches page;
-    append_matches(page, "WHERE match_id > $1 AND ordinal = 0 ORDER BY match_id LIMIT $2",
-                   request.after_match_id, limit + 1);
-    page.has_more = page.matches.size() > limit;
-    page.matches.resize(std::min(page.matches.size(), limit));
-    return {std::move(page)};
+    return {search_matches(transaction_, request)};
+  }
+
+  Response operator()(const StoreReadCompletions& request) {
+    return {read_completions(transaction_, cluster_, request)};
+  }
+
+  Response operator()(const StoreGetFeedHead& /*request*/) {
+    return {read_feed_head(transaction_, cluster_)};
+  }
+
+  Response operator()(const StoreExchangeEventTypes& request) {
+    const Bytes build(to_byte_span(request.build).begin(), to_byte_span(request.build).end());
+    if (!request.event_types.empty()) {
+      transaction_.enqueue(R"(INSERT INTO tickwire_builds AS stored VALUES ($1, $2)
+                              ON CONFLICT (build) DO UPDATE SET event_types = $2
+                              WHERE stored.event_types <> $2)",
+                           build, request.event_types);
+    }
+    const auto rows = transaction_.execute<Bytes>(
+        "SELECT event_types FROM tickwire_builds WHERE build = $1", build);
+    return {rows.empty() ? Bytes() : std::get<0>(rows.front())};
   }
 
   Response operator()(const StoreListStaleMatches& request) {
@@ -222,12 +237,18 @@ class RequestHandler {
     PruneProgress progress{.has_more = ids.size() == limit};
     for (const auto& [match_id] : std::set(ids.begin(), ids.end())) {
       transaction_.enqueue("SELECT tickwire_lock($1)", match_id);
-      progress.match_count += transaction_
-                                  .execute("DELETE FROM tickwire_matches WHERE match_id = $2 AND " +
-                                               is_prunable + " RETURNING ordinal",
-                                           watermark, match_id)
-                                  .size();
+      const std::vector<MatchRow> rows =
+          select_match_rows(transaction_, "WHERE match_id = $1 AND ordinal = 0", match_id);
+      const auto ordinals =
+          transaction_.execute("DELETE FROM tickwire_matches WHERE match_id = $2 AND " +
+                                   is_prunable + " RETURNING ordinal",
+                               watermark, match_id);
+      progress.match_count += ordinals.size();
+      if (!ordinals.empty() && !rows.empty()) {
+        update_search_keys(transaction_, &rows.front(), nullptr);
+      }
     }
+    progress.has_more |= prune_feed_heads(transaction_, watermark, limit);
     transaction_.enqueue("DELETE FROM tickwire_nodes WHERE heartbeat_time <= $1",
                          cluster_.now - kNodeRetention);
     transaction_.enqueue(
@@ -283,7 +304,8 @@ Result<StoreResponse> execute_sql_request(SqlConnection& connection, StoreIdenti
   identity.store_id = cluster.store_id;
   Result<StoreResponse> response = std::visit(RequestHandler(transaction, cluster), request);
   // kFailedPrecondition describes a row, so it needs a confirmation too.
-  if (response.is_ok() || response.get_status().get_code() == StatusCode::kFailedPrecondition) {
+  if (!std::holds_alternative<StoreGetFeedHead>(request) &&
+      (response.is_ok() || response.get_status().get_code() == StatusCode::kFailedPrecondition)) {
     TICKWIRE_RETURN_IF_ERROR(transaction.commit());
   }
   TICKWIRE_RETURN_IF_ERROR(transaction.get_status());

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <chrono>
+#include <functional>
 #include <tuple>
 
 #include "store/sql_connection.h"
@@ -27,19 +28,23 @@ class SqlTransaction {
   template <class... Parameters>
   void enqueue(const std::string& sql, const Parameters&... parameters) {
     if (status_.is_ok()) {
-      const std::array<SqlParameter, sizeof...(Parameters)> values{to_parameter(parameters)...};
-      status_ = connection_.enqueue(sql, values);
+      status_ = connection_.enqueue(sql, convert_parameters(parameters...));
     }
   }
 
   template <class... Columns, class... Parameters>
   std::vector<std::tuple<Columns...>> execute(const std::string& sql,
                                               const Parameters&... parameters) {
+    return execute_with<Columns...>(sql, convert_parameters(parameters...));
+  }
+
+  template <class... Columns>
+  std::vector<std::tuple<Columns...>> execute_with(const std::string& sql,
+                                                   std::span<const SqlParameter> values) {
     std::vector<std::tuple<Columns...>> rows;
     if (!status_.is_ok()) {
       return rows;
     }
-    const std::array<SqlParameter, sizeof...(Parameters)> values{to_parameter(parameters)...};
     Result<SqlResult> result = connection_.execute(sql, values);
     if (!result.is_ok()) {
       fail(result.get_status());
@@ -53,6 +58,16 @@ class SqlTransaction {
     return rows;
   }
 
+  // The result points into `parameters`.
+  template <class... Parameters>
+  static std::array<SqlParameter, sizeof...(Parameters)> convert_parameters(
+      const Parameters&... parameters) {
+    return {to_parameter(parameters)...};
+  }
+
+  // For statements that take a contended lock.
+  void run_before_commit(std::function<void()> step) { last_steps_.push_back(std::move(step)); }
+
   void fail(const Status& error) {
     if (status_.is_ok()) {
       status_ = error;
@@ -63,6 +78,9 @@ class SqlTransaction {
   // PostgreSQL can show a commit that no standby has, and a deposed primary still answers reads.
   // The log is replicated in order, so one replicated write confirms all that was read before it.
   Status commit() {
+    for (const std::function<void()>& step : last_steps_) {
+      step();
+    }
     enqueue("SELECT tickwire_confirm()");
     execute("COMMIT");
     is_committed_ = status_.is_ok();
@@ -104,6 +122,7 @@ class SqlTransaction {
 
   SqlConnection& connection_;
   Status status_;
+  std::vector<std::function<void()>> last_steps_;
   bool is_committed_ = false;
 };
 

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/time.h"
+#include "store/match_queries.h"
 #include "store/stored_result.h"
 #include "tickwire/event.h"
 
@@ -78,6 +79,11 @@ struct StoredMatch {
   bool is_acknowledged = false;
   std::uint64_t result_revision = 0;  // Increases when an upload changes the events or the result.
   unsigned read_state = 0;
+  std::size_t free_seat_count = 0;  // As last reported. Only StoreListMatches sets it.
+
+  [[nodiscard]] MatchPhase get_phase() const {
+    return is_unresolved ? MatchPhase::kUnresolved : record.phase;
+  }
 };
 
 // Takes a chosen id for `record.incarnation`, unless it is taken. Returns the id's owner. In
@@ -108,6 +114,7 @@ struct MatchReport {
   // Without a creation time, a report creates no row once the store has pruned. It gets `is_pruned`
   // when the watermark passes this time, at which the reporter already knew the match.
   WallTime first_report_time{};
+  std::optional<std::size_t> free_seat_count{};  // From the primary's node, with kLive.
 };
 
 struct MatchReceipt {
@@ -189,15 +196,18 @@ struct StoreReadEvents {
 };
 
 struct StoredMatches {
-  std::vector<StoredMatch> matches;  // In the bytewise order of their ids.
+  std::vector<StoredMatch> matches{};  // In the bytewise order of their ids.
   bool has_more = false;
+  std::string last_match_id{};  // From StoreListMatches with `has_more`: the next `after_match_id`.
 };
 
-// Lists the owners of the ids.
+// Lists the owners of the ids. With several conditions, a page may be short or empty although
+// more follow.
 struct StoreListMatches {
   using Response = StoredMatches;
   std::string after_match_id;
   std::size_t limit = 100;
+  MatchFilter filter{};
 };
 
 // Lists the incarnations without a final record that nobody has reported as kLive for `min_age`.
@@ -231,6 +241,46 @@ struct StoreAcknowledge {
   std::optional<Incarnation> incarnation{};
   std::optional<std::uint64_t> result_revision{};
   bool is_unresolved = false;
+};
+
+// The completion feed.
+
+struct StoredCompletion {
+  StoredMatch match;                   // Finished or unresolved.
+  std::optional<StoredResult> result;  // If it is complete and unacknowledged.
+};
+
+struct StoredCompletions {
+  std::vector<StoredCompletion> entries{};
+  FeedCursor next_cursor;
+  bool has_restarted = false;  // The store does not know the cursor, and has read from the start.
+};
+
+// Reads the entries after `cursor`, and then appends those that have waited for kUploadGracePeriod.
+struct StoreReadCompletions {
+  using Response = StoredCompletions;
+  FeedCursor cursor{};
+  bool includes_acknowledged = false;
+  std::size_t limit = 100;
+};
+
+struct FeedHead {
+  FeedCursor end_cursor;
+  bool has_due_entry = false;  // The next StoreReadCompletions appends it.
+};
+
+// The only request whose response is not confirmed. It writes nothing, and tells when to read.
+struct StoreGetFeedHead {
+  using Response = FeedHead;
+};
+
+// Builds.
+
+// Stores the opaque `event_types` of `build` unless they are empty, and returns the stored ones.
+struct StoreExchangeEventTypes {
+  using Response = Bytes;  // Empty for an unknown build.
+  std::string build;
+  Bytes event_types{};
 };
 
 // Administration.
@@ -270,11 +320,13 @@ using StoreRequest =
     std::variant<StoreHeartbeat, StoreDeregisterNode, StoreListNodes, StoreRegisterMatch,
                  StoreReportMatches, StoreUploadCopy, StoreFinishReconciliation, StoreGetMatch,
                  StoreReadEvents, StoreListMatches, StoreListStaleMatches, StoreRecordRead,
-                 StoreAcknowledge, StorePrune, StoreGetState, StoreSetRecoveryMode>;
+                 StoreAcknowledge, StorePrune, StoreGetState, StoreSetRecoveryMode,
+                 StoreReadCompletions, StoreGetFeedHead, StoreExchangeEventTypes>;
 
 using StoreResponse =
     std::variant<std::monostate, StoredNodes, StoredMatch, std::vector<MatchReceipt>, MatchReceipt,
-                 MatchLookup, StoredEvents, StoredMatches, PruneProgress, StoreState>;
+                 MatchLookup, StoredEvents, StoredMatches, PruneProgress, StoreState,
+                 StoredCompletions, FeedHead, Bytes>;
 
 template <class Request>
 Result<typename Request::Response> get_typed_response(Result<StoreResponse> response) {

@@ -1,12 +1,13 @@
 #include "store/store_schema.h"
 
 #include "common/error.h"
+#include "store/schema_upgrade.h"
 
 namespace tickwire {
 namespace {
 
-// Times are microseconds since 1970, and 0 means never. {0} makes a column compare bytewise.
-// {1} deletes a row with its parent, so that a later match with the same id inherits nothing.
+// Schema version 1, from which a new store is upgraded like any other. Times are microseconds since
+// 1970, and 0 means never.
 constexpr std::array kTables{
     R"(CREATE TABLE tickwire_cluster (
          name TEXT PRIMARY KEY, schema_version BIGINT NOT NULL, is_recovering BIGINT NOT NULL,
@@ -81,9 +82,10 @@ ClusterRow read_cluster_row(SqlTransaction& transaction, const StoreIdentity& ex
   const auto& [name, version, now, is_recovering, recovery_time, prune_watermark, store_id] =
       rows.front();
   if (version != kStoreSchemaVersion) {
-    transaction.fail(make_error(StatusCode::kUnavailable,
-                                "the store has schema version {}, but this release requires {}",
-                                version, kStoreSchemaVersion));
+    transaction.fail(make_error(
+        StatusCode::kUnavailable, "the store has schema version {}, but this release requires {}{}",
+        version, kStoreSchemaVersion,
+        version < kStoreSchemaVersion ? "; run `tickwire store init` to upgrade it" : ""));
   } else if (name != expected.cluster_name) {
     transaction.fail(
         make_error(StatusCode::kUnavailable,
@@ -101,6 +103,15 @@ ClusterRow read_cluster_row(SqlTransaction& transaction, const StoreIdentity& ex
   return {now, is_recovering, recovery_time, prune_watermark, store_id};
 }
 
+void execute_schema_statements(SqlTransaction& transaction, SqlDialect dialect,
+                               std::span<const char* const> statements) {
+  for (const char* const statement : statements) {
+    transaction.execute(fmt::format(fmt::runtime(statement),
+                                    dialect == SqlDialect::kPostgresql ? R"(COLLATE "C")" : "",
+                                    "ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED"));
+  }
+}
+
 Status create_store_schema(SqlConnection& connection, const StoreIdentity& identity,
                            StoreId default_id) {
   const bool is_postgresql = connection.get_dialect() == SqlDialect::kPostgresql;
@@ -113,18 +124,17 @@ Status create_store_schema(SqlConnection& connection, const StoreIdentity& ident
                          AND schemaname = ANY (current_schemas(false)))"
                     : "SELECT 1 FROM sqlite_master WHERE name = 'tickwire_cluster'");
   if (tables.empty()) {
-    for (const char* const table : kTables) {
-      transaction.execute(fmt::format(fmt::runtime(table), is_postgresql ? R"(COLLATE "C")" : "",
-                                      "ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED"));
-    }
+    execute_schema_statements(transaction, connection.get_dialect(), kTables);
     if (is_postgresql) {
-      for (const char* const statement : kPostgresqlStatements) {
-        transaction.execute(statement);
-      }
+      execute_schema_statements(transaction, connection.get_dialect(), kPostgresqlStatements);
     }
-    transaction.execute("INSERT INTO tickwire_cluster VALUES ($1, $2, 0, 0, 0, $3)",
-                        identity.cluster_name, kStoreSchemaVersion,
+    transaction.execute("INSERT INTO tickwire_cluster VALUES ($1, 1, 0, 0, 0, $2)",
+                        identity.cluster_name,
                         identity.store_id == 0 ? default_id : identity.store_id);
+  }
+  // If the store is another cluster's, the check below rolls the upgrade back.
+  if (!transaction.execute("SELECT 1 FROM tickwire_cluster WHERE schema_version = 1").empty()) {
+    upgrade_schema_to_version_2(transaction, connection.get_dialect());
   }
   read_cluster_row(transaction, identity);
   return transaction.commit();

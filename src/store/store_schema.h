@@ -7,7 +7,7 @@
 namespace tickwire {
 
 // Also covers the serialized forms of MatchConfig, ResultCopy and the event pages.
-inline constexpr int kStoreSchemaVersion = 1;
+inline constexpr int kStoreSchemaVersion = 2;
 
 struct StoreIdentity {
   std::string cluster_name;
@@ -25,8 +25,13 @@ struct ClusterRow {
 // Fails the transaction with kUnavailable if the store has another identity or schema version.
 ClusterRow read_cluster_row(SqlTransaction& transaction, const StoreIdentity& expected);
 
-// A new store gets `identity.store_id`, or `default_id` if that is 0. An initialized store is only
-// compared with `identity`.
+// In a statement, {0} makes a column compare bytewise. {1} deletes a row with its parent, so that a
+// later match with the same id inherits nothing.
+void execute_schema_statements(SqlTransaction& transaction, SqlDialect dialect,
+                               std::span<const char* const> statements);
+
+// A new store gets `identity.store_id`, or `default_id` if that is 0. An initialized store is
+// compared with `identity`, and upgraded to kStoreSchemaVersion.
 Status create_store_schema(SqlConnection& connection, const StoreIdentity& identity,
                            StoreId default_id);
 

@@ -76,7 +76,7 @@ class OpenApiTest : public ClusterTest {
       std::ranges::for_each(json, add_unlisted_fields);
     }
     if (json.is_object()) {
-      json["unlisted"] = 1;
+      json["unlisted"] = "1";  // Labels have only strings.
     }
   }
 
@@ -128,7 +128,10 @@ TEST_F(OpenApiTest, ListsEveryControlRouteWithItsFieldsAndDefaults) {
 TEST_F(OpenApiTest, DescribesTheWholeLifeOfAMatchAndANode) {
   start_cluster({.node_count = 3});
   call_operation("getMatch", 404);
-  const Json spec{{"match_id", "m"}, {"player_capacity", 4}, {"parameters", {{"ball_count", 3}}}};
+  const Json spec{{"match_id", "m"},
+                  {"player_capacity", 4},
+                  {"parameters", {{"ball_count", 3}}},
+                  {"labels", {{"mode", "duel"}}}};
   EXPECT_EQ(call_operation("createMatch", 200, spec)["standbys"].size(), 2);
   node_index = 1;
   call_operation("createMatch", 200, spec);
@@ -138,6 +141,13 @@ TEST_F(OpenApiTest, DescribesTheWholeLifeOfAMatchAndANode) {
   EXPECT_EQ(
       call_operation("listMatches", 200, nullptr, "?after_match_id=a&limit=1")["matches"].size(),
       1);
+  EXPECT_EQ(
+      call_operation("listMatches", 200, nullptr,
+                     "?phase=running&is_result_acknowledged=false&labels=mode=duel")["matches"]
+          .size(),
+      1);
+  call_operation("listMatches", 400, nullptr, "?labels=mode");
+  call_operation("readCompletions", 400, nullptr, "?cursor=1");
   EXPECT_EQ(call_operation("listWorkers", 200, nullptr, "?cursor=&limit=2")["workers"].size(), 2);
 
   const TestPlayer player(call_operation(
@@ -154,6 +164,11 @@ TEST_F(OpenApiTest, DescribesTheWholeLifeOfAMatchAndANode) {
               testing::StartsWith("joins=1 "));
   EXPECT_EQ(
       call_operation("readEvents", 200, nullptr, "?first_sequence=1&limit=1")["events"].size(), 1);
+  EXPECT_EQ(call_operation("readEvents", 200, nullptr, "?types=999,998&wait_s=0.5")["is_last_page"],
+            true);
+  EXPECT_EQ(
+      call_operation("readCompletions", 200, nullptr, "?cursor=&wait_s=10")["completions"].size(),
+      1);
   call_operation("acknowledgeResult", 200);
   match_id = call_operation("createMatch", 200, Json::object())["match_id"];
   call_operation("abortMatch", 200, {{"reason", "test"}});

@@ -191,11 +191,11 @@ TEST_F(FailedLoadKnownIssueTest, MatchWhoseLastStandbyFindsNoSpareResumesOrIsAbo
 }
 
 // The injected error has the code kNotFound.
-TEST_F(FailedLoadKnownIssueTest, CreationErrorDoesNotNameTheStore) {
+TEST_F(GameCrashTest, CreationErrorDoesNotNameTheStore) {
   set_all_conditions({.fails_game_load = true});
   const std::string message = get_error(CreateMatchRequest{make_test_spec("m")}).get_message();
   ASSERT_THAT(message, testing::HasSubstr("the game failed to load on node"));
-  expect_known_failure([&] { EXPECT_THAT(message, testing::Not(testing::HasSubstr("store"))); });
+  EXPECT_THAT(message, testing::Not(testing::HasSubstr("store")));
 }
 
 }  // namespace

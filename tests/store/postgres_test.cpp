@@ -252,8 +252,8 @@ TEST_F(PostgresTest, WrongDatabaseIsRefused) {
   EXPECT_THAT(initialize_store(other).get_message(), HasSubstr("is expected"));
   EXPECT_THAT(get_error(replace_in_url("/postgres\\?", "/template1?")),
               HasSubstr("tickwire store init"));
-  query_first_member("UPDATE tickwire_cluster SET schema_version = 2");
-  EXPECT_THAT(get_error(options), HasSubstr("schema version 2"));
+  query_first_member("UPDATE tickwire_cluster SET schema_version = 3");
+  EXPECT_THAT(get_error(options), HasSubstr("schema version 3"));
   EXPECT_EQ(get_severity("store"), Severity::kError);
 }
 

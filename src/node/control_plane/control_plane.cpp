@@ -67,6 +67,9 @@ class ControlPlane::Implementation final : private PeerReceiver {
 
   void stop_when_empty() {
     const bool can_stop = refuses_requests(context.get_now());
+    if (can_stop) {
+      router.finish_waits();
+    }
     if (can_stop && is_draining_) {
       router.start_drain();
     }

@@ -29,6 +29,9 @@ Outbox::Outbox(ServiceContext& context, VoterRegistry& registry)
   });
   context_.messages.subscribe<OutboxFilesWritten>(
       std::bind_front(&Outbox::handle_written_files, this));
+  context_.messages.subscribe<FreeSeatCounts>([this](const FreeSeatCounts& message) {
+    free_seat_counts_[message.worker_index] = message.counts;
+  });
   context_.rpc.serve<ReadArchivedHistoryRequest>(
       [this](const ReadArchivedHistoryRequest& request,
              const Callback<ReadArchivedHistoryRequest::Response>& respond) {

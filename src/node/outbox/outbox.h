@@ -110,6 +110,7 @@ class Outbox {
   std::map<Incarnation, Entry> entries_;
   std::set<std::pair<TimePoint, Incarnation>> schedule_;
   std::set<Incarnation> pending_;
+  std::map<std::size_t, std::map<Incarnation, std::size_t>> free_seat_counts_;  // By worker index.
   // The entries that the store has confirmed last. A rollback loses these first.
   std::deque<Incarnation> newest_;
   TimePoint period_origin_;  // Periodic reports are a multiple of kLiveReportInterval after it.

@@ -42,6 +42,12 @@ struct OutboxFilesWritten {
   MatchRecord record;
 };
 
+// From a worker to its control plane, when the free seats of its primaries have changed.
+struct FreeSeatCounts {
+  std::size_t worker_index = 0;
+  std::map<Incarnation, std::size_t> counts;
+};
+
 // From a control plane to worker 0, when the logs that earlier runs left open have outbox files.
 struct OpenLogsRecovered {};
 

@@ -229,6 +229,11 @@ MatchReport Outbox::make_report(const Entry& entry) const {
   MatchReport report{entry.record.match_id, entry.record.revision, entry.record.config,
                      is_live(entry) ? MatchActivity::kLive : MatchActivity::kUnknown};
   report.first_report_time = entry.first_report_time.value_or(WallTime());
+  for (const auto& [worker_index, counts] : free_seat_counts_) {
+    if (const auto count = counts.find(entry.get_incarnation()); count != counts.end()) {
+      report.free_seat_count = count->second;
+    }
+  }
   if (entry.content) {
     report.creation_time = entry.content->creation_time;
     std::ranges::transform(entry.content->sources, std::back_inserter(report.copies),

@@ -3,6 +3,7 @@
 #include "match/match_id.h"
 #include "node/services/retry_policy.h"
 #include "node/services/spec_hash.h"
+#include "replication/match_attributes.h"
 
 namespace tickwire {
 namespace {
@@ -50,7 +51,7 @@ MatchCreation::MatchCreation(const ReplicaContext& context,
        .spec_hash = spec.identity.spec_hash,
        .stated_defaults = encode_stated_defaults(spec, context_.worker.game),
        .standby_count = spec.standby_count},
-      context_.get_now());
+      context_.get_now(), make_record_extension({context_.worker.io.get_wall_time(), spec.labels}));
 }
 
 void MatchCreation::add_callback(Callback<HostReplicaResponse> callback) {

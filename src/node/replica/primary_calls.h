@@ -50,4 +50,7 @@ struct ServeRequest {
   return std::max<Duration>(150ms, failure_timeout);
 }
 
+// A primary holds a ReadEventsRequest with a `wait_time` at most this long.
+inline constexpr Duration kMaxHoldTime = 1s;
+
 }  // namespace tickwire

@@ -71,11 +71,16 @@ class Creation : public std::enable_shared_from_this<Creation> {
     if (!is_equal.is_ok()) {
       schedule_retry(is_equal.get_status().get_message());
     } else if (*is_equal) {
-      forward_request(context_, locator_, GetMatchRequest{spec_.match_id, incarnation}, operation_);
+      read_status({spec_.match_id, incarnation});
     } else {
       operation_->send_response({make_error(
           StatusCode::kAlreadyExists, R"(match "{}" exists with other settings)", spec_.match_id)});
     }
+  }
+
+  void read_status(GetMatchRequest request, const std::optional<WorkerEndpoint>& creator = {}) {
+    operation_->forbid_not_found();
+    forward_request(context_, locator_, std::move(request), operation_, creator);
   }
 
   void probe_silent_creators() {
@@ -168,7 +173,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
     switch (placement.outcome) {
       case PlacementResult::Outcome::kHosted:
         operation_->record_possible_effect();
-        forward_request(context_, locator_, GetMatchRequest{match_id}, operation_, worker);
+        read_status({match_id}, worker);
         break;
       case PlacementResult::Outcome::kUnknown:
         operation_->record_possible_effect();
@@ -226,7 +231,6 @@ class Creation : public std::enable_shared_from_this<Creation> {
 
 void start_creation(ServiceContext& context, MatchLocator& locator, ReplicaPlacer& placer,
                     MatchSpec spec, OperationPointer operation, std::function<bool()> is_draining) {
-  operation->forbid_not_found();
   std::make_shared<Creation>(context, locator, placer, std::move(spec), std::move(operation),
                              std::move(is_draining))
       ->start_attempt();

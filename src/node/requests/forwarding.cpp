@@ -211,12 +211,16 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
 
   void call_replica(const WorkerEndpoint& worker, const ControlRequest& request,
                     Callback<Result<ServeResponse>> callback, bool accepts_standby = false) {
-    Duration timeout = is_slow() ? 2 * std::max(kQueryTimeout, context_.options.failure_timeout) : kQueryTimeout;
+    Duration timeout =
+        is_slow() ? 2 * std::max(kQueryTimeout, context_.options.failure_timeout) : kQueryTimeout;
     if (is_queued_for_tick(request)) {
       timeout = is_repeatable(request) ? kRepeatableCommandTimeout : kCommandTimeout;
     }
+    const auto* const events = std::get_if<ReadEventsRequest>(&request);
+    const Duration hold_time = events != nullptr ? events->wait_time : 0s;
     context_.rpc.call(worker, ServeRequest{request, record_.incarnation, accepts_standby},
-                      {timeout, !has_effect(request), list_relays(worker)}, std::move(callback));
+                      {hold_time + timeout, !has_effect(request), list_relays(worker), hold_time},
+                      std::move(callback));
   }
 
   // Returns the voters on other machines. Those that have answered this node come first, and

@@ -1,6 +1,7 @@
 #include "node/requests/listing.h"
 
 #include "node/directory/node_health.h"
+#include "node/requests/results.h"
 #include "node/services/scatter_gather.h"
 
 namespace tickwire {
@@ -10,12 +11,11 @@ ControlResponse make_match_page(const Result<StoredMatches>& stored) {
   if (!stored.is_ok()) {
     return {stored.get_status()};
   }
-  MatchPage page{.has_more = stored->has_more};
+  MatchPage page{.has_more = stored->has_more, .next_after_match_id = stored->last_match_id};
   for (const StoredMatch& row : stored->matches) {
-    MatchSummary& summary = page.matches.emplace_back(summarize_match(row.match_id, row.record));
-    summary.is_result_acknowledged = row.is_acknowledged;
-    if (row.is_unresolved) {
-      summary.phase = MatchPhase::kUnresolved;
+    MatchSummary& summary = page.matches.emplace_back(summarize_row(row));
+    if (summary.phase == MatchPhase::kRunning) {
+      summary.free_seat_count = row.free_seat_count;
     }
   }
   return {.body = std::move(page)};
@@ -64,7 +64,7 @@ std::pair<std::vector<WorkerRange>, std::string> select_workers(const NodeList& 
 
 void list_matches(ServiceContext& context, const ListMatchesRequest& request,
                   const OperationPointer& operation) {
-  context.store.submit(StoreListMatches{request.after_match_id, request.limit},
+  context.store.submit(StoreListMatches{request.after_match_id, request.limit, request.filter},
                        [=, &context](const Result<StoredMatches>& stored) {
                          operation->respond_or_retry(
                              [=, &context] { list_matches(context, request, operation); },

@@ -38,20 +38,39 @@ RequestRouter::RequestRouter(ServiceContext& context, MatchLocator& locator)
 
 void RequestRouter::handle_request(ControlRequest request, Callback<ControlResponse> respond) {
   Status status = validate_control_request(request);
-  if (status.is_ok() && operation_count_ >= kMaxOperationCount) {
-    status = make_error(StatusCode::kResourceExhausted, "this node has {} requests in progress",
-                        operation_count_);
+  const bool is_waiting = get_wait_time(request) > 0s;
+  std::size_t& count = is_waiting ? waiting_count_ : operation_count_;
+  if (status.is_ok() && count >= (is_waiting ? kMaxLongPollCount : kMaxOperationCount)) {
+    status = make_error(StatusCode::kResourceExhausted, "this node has {} requests {}", count,
+                        is_waiting ? "with wait_s" : "in progress");
   }
   if (!status.is_ok()) {
     respond({std::move(status)});
     return;
   }
-  ++operation_count_;
-  const auto operation = std::make_shared<Operation>(
-      context_, [this, respond = std::move(respond)](ControlResponse response) {
-        --operation_count_;
-        respond(std::move(response));
-      });
+  ++count;
+  Callback<ControlResponse> finish = [&count,
+                                      respond = std::move(respond)](ControlResponse response) {
+    --count;
+    respond(std::move(response));
+  };
+  if (const auto* const completions = std::get_if<ReadCompletionsRequest>(&request)) {
+    completions_.handle_request(*completions, std::move(finish));
+  } else if (const auto* const events = std::get_if<ReadEventsRequest>(&request)) {
+    events_.handle_request(*events, std::move(finish));
+  } else {
+    start_operation(std::move(request), std::move(finish));
+  }
+}
+
+void RequestRouter::finish_waits() {
+  const Status status(StatusCode::kUnavailable, "the node is stopping; use another");
+  completions_.finish_requests(status);
+  events_.finish_requests(status);
+}
+
+void RequestRouter::start_operation(ControlRequest request, Callback<ControlResponse> respond) {
+  const auto operation = std::make_shared<Operation>(context_, std::move(respond));
   operation->schedule_timeout();
   if (const auto* const matches = std::get_if<ListMatchesRequest>(&request)) {
     list_matches(context_, *matches, operation);

@@ -7,10 +7,6 @@
 namespace tickwire {
 namespace {
 
-// An incomplete result is served only this long after the match's end, because the other replicas'
-// uploads are probably in progress.
-constexpr Duration kUploadGracePeriod = 3s;
-
 bool may_gain_saved_events(const StoredResult& result) {
   return result.may_lack_events && !result.missing_nodes.empty();
 }
@@ -43,20 +39,7 @@ ControlResponse make_result_response(const StoredMatch& row, const MatchLookup& 
   if (Status status = check_readability(row.match_id, lookup); !status.is_ok()) {
     return {std::move(status)};
   }
-  const StoredResult& stored = lookup.result;
-  return {.body = MatchResult{
-              .phase = row.record.is_final() ? row.record.phase : MatchPhase::kUnresolved,
-              .end_reason = row.record.end_reason,
-              .result = stored.result,
-              .last_tick = stored.last_tick,
-              .saved_tick = stored.saved_tick,
-              .missing_nodes = stored.missing_nodes,
-              .may_lack_events = stored.may_lack_events || !row.record.is_final(),
-              .missing_event_count =
-                  stored.missing_events.empty() ? 0 : stored.missing_events.back().end - 1,
-              .incarnation = row.record.incarnation,
-              .result_revision = row.result_revision,
-              .lost_nodes = stored.lost_nodes}};
+  return {.body = describe_result(row, lookup.result)};
 }
 
 Result<EventPage> make_event_page(const ReadEventsRequest& request, const MatchLookup& lookup,
@@ -142,6 +125,28 @@ void read_events(ServiceContext& context, const ReadEventsRequest& request, Inca
 }
 
 }  // namespace
+
+MatchSummary summarize_row(const StoredMatch& row) {
+  MatchSummary summary = summarize_match(row.match_id, row.record);
+  summary.phase = row.get_phase();
+  summary.is_result_acknowledged = row.is_acknowledged;
+  return summary;
+}
+
+MatchResult describe_result(const StoredMatch& row, const StoredResult& stored) {
+  return {.phase = row.record.is_final() ? row.record.phase : MatchPhase::kUnresolved,
+          .end_reason = row.record.end_reason,
+          .result = stored.result,
+          .last_tick = stored.last_tick,
+          .saved_tick = stored.saved_tick,
+          .missing_nodes = stored.missing_nodes,
+          .may_lack_events = stored.may_lack_events || !row.record.is_final(),
+          .missing_event_count =
+              stored.missing_events.empty() ? 0 : stored.missing_events.back().end - 1,
+          .incarnation = row.record.incarnation,
+          .result_revision = row.result_revision,
+          .lost_nodes = stored.lost_nodes};
+}
 
 bool is_result_request(const ControlRequest& request) {
   return std::holds_alternative<GetResultRequest>(request) ||

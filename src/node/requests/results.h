@@ -7,6 +7,9 @@
 
 namespace tickwire {
 
+[[nodiscard]] MatchSummary summarize_row(const StoredMatch& row);
+[[nodiscard]] MatchResult describe_result(const StoredMatch& row, const StoredResult& stored);
+
 [[nodiscard]] bool is_result_request(const ControlRequest& request);
 
 // Completes `operation`, or schedules `start_attempt` while the store lacks what `request` needs.

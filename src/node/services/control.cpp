@@ -3,11 +3,12 @@
 #include "common/error.h"
 #include "common/overloaded.h"
 #include "match/match_id.h"
+#include "replication/match_attributes.h"
 
 namespace tickwire {
 namespace {
 
-constexpr std::size_t kMaxPageSize = 1000;
+constexpr std::size_t kMaxFilterTypeCount = 64;
 constexpr std::size_t kMaxCursorBytes = 512;
 constexpr std::size_t kMaxSpecBytes = 16 * 1024;
 constexpr std::size_t kMaxAbortReasonBytes = 256;
@@ -21,7 +22,12 @@ Status validate_range(std::string_view name, double value, std::size_t min, std:
   return {};
 }
 
+Status validate_wait_time(Duration wait_time) {
+  return validate_range("wait_s", to_seconds(wait_time), 0, kMaxWaitTime / 1s);
+}
+
 Status validate_fields(const CreateMatchRequest& request) {
+  TICKWIRE_RETURN_IF_ERROR(validate_labels(request.spec.labels));
   const std::string& id = request.spec.match_id;
   if (!id.empty()) {
     TICKWIRE_RETURN_IF_ERROR(validate_identifier("match_id", id));
@@ -50,6 +56,17 @@ Status validate_fields(const IssueTokenRequest& request) {
 Status validate_fields(const ListMatchesRequest& request) {
   if (!request.after_match_id.empty()) {
     TICKWIRE_RETURN_IF_ERROR(validate_identifier("the cursor", request.after_match_id));
+  }
+  TICKWIRE_RETURN_IF_ERROR(validate_labels(request.filter.labels));
+  TICKWIRE_RETURN_IF_ERROR(
+      validate_range("min_free_seats", request.filter.min_free_seats, 0, kMaxPlayerCount));
+  return validate_range("limit", request.limit, 1, kMaxPageSize);
+}
+
+Status validate_fields(const ReadCompletionsRequest& request) {
+  TICKWIRE_RETURN_IF_ERROR(validate_wait_time(request.wait_time));
+  if (request.cursor.index > request.cursor.head_index) {
+    return {StatusCode::kInvalidArgument, "cursor is not a next_cursor of the feed"};
   }
   return validate_range("limit", request.limit, 1, kMaxPageSize);
 }
@@ -81,6 +98,9 @@ Status validate_fields(const ReadEventsRequest& request) {
   if (request.first_sequence == 0) {
     return {StatusCode::kInvalidArgument, "first_sequence (0) must be at least 1"};
   }
+  TICKWIRE_RETURN_IF_ERROR(validate_wait_time(request.wait_time));
+  TICKWIRE_RETURN_IF_ERROR(
+      validate_range("the number of types", request.types.size(), 0, kMaxFilterTypeCount));
   return validate_range("limit", request.limit, 1, kMaxPageSize);
 }
 
@@ -90,25 +110,47 @@ Status validate_fields(const auto& /*request*/) { return {}; }
 }  // namespace
 
 Status validate_control_request(const ControlRequest& request) {
-  if (!std::holds_alternative<CreateMatchRequest>(request) &&
-      !std::holds_alternative<ListMatchesRequest>(request) &&
-      !std::holds_alternative<ListWorkersRequest>(request)) {
-    TICKWIRE_RETURN_IF_ERROR(validate_identifier("match_id", get_match_id(request)));
-  }
-  return std::visit([](const auto& fields) { return validate_fields(fields); }, request);
+  return std::visit(
+      [](const auto& fields) -> Status {
+        if constexpr (requires { fields.match_id; }) {
+          TICKWIRE_RETURN_IF_ERROR(validate_identifier("match_id", fields.match_id));
+        }
+        return validate_fields(fields);
+      },
+      request);
 }
 
 const std::string& get_match_id(const ControlRequest& request) {
   static const std::string no_match_id;
   return *std::visit(
       Overloaded{[](const CreateMatchRequest& create) { return &create.spec.match_id; },
-                 [](const ListMatchesRequest&) { return &no_match_id; },
-                 [](const ListWorkersRequest&) { return &no_match_id; },
-                 [](const auto& other) { return &other.match_id; }},
+                 [](const auto& other) {
+                   if constexpr (requires { other.match_id; }) {
+                     return &other.match_id;
+                   } else {
+                     return &no_match_id;
+                   }
+                 }},
+      request);
+}
+
+Duration get_wait_time(const ControlRequest& request) {
+  return std::visit(
+      [](const auto& fields) {
+        if constexpr (requires { fields.wait_time; }) {
+          return fields.wait_time;
+        } else {
+          return Duration();
+        }
+      },
       request);
 }
 
 MatchSummary summarize_match(std::string match_id, const MatchConfig& config) {
+  const auto find_time = [](WallTime time) {
+    return time == WallTime() ? std::nullopt : std::optional(time);
+  };
+  MatchAttributes attributes = read_match_attributes(config);
   return {.match_id = std::move(match_id),
           .phase = config.phase,
           .end_reason = config.end_reason,
@@ -116,7 +158,11 @@ MatchSummary summarize_match(std::string match_id, const MatchConfig& config) {
           .primary = config.primary,
           .standbys = config.standbys,
           .incarnation = config.incarnation,
-          .witnesses = config.witnesses};
+          .witnesses = config.witnesses,
+          .build = config.build,
+          .labels = std::move(attributes.labels),
+          .creation_time = find_time(attributes.creation_time),
+          .end_time = find_time(config.end_time)};
 }
 
 std::vector<ReplicaEndpoint> get_members(const MatchConfig& config) {

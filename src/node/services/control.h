@@ -12,6 +12,7 @@
 #include "match/match_spec.h"
 #include "node/services/worker_stats.h"
 #include "replication/match_config.h"
+#include "store/match_queries.h"
 #include "tickwire/event.h"
 
 namespace tickwire {
@@ -20,6 +21,10 @@ namespace tickwire {
 inline constexpr Duration kMaxGameLoadTime = 60s;
 // A creation waits this long for games that load. In a burst, four loads can run in sequence.
 inline constexpr Duration kMaxCreationTime = 5 * kMaxGameLoadTime;
+
+inline constexpr std::size_t kMaxPageSize = 1000;
+inline constexpr Duration kMaxWaitTime = 60s;
+inline constexpr std::size_t kMaxLongPollCount = 4096;  // With a wait time, on one node.
 
 // Returns MatchStatus. With a `match_id`, the same spec again returns the existing match. Without
 // one, each request creates a match with a generated id.
@@ -50,7 +55,17 @@ struct GetMatchRequest {
 struct ListMatchesRequest {
   std::string after_match_id;
   std::size_t limit = 100;
-  TICKWIRE_FIELDS(after_match_id, limit)
+  MatchFilter filter{};
+  TICKWIRE_FIELDS(after_match_id, limit, filter)
+};
+
+// Returns CompletionPage, once it has an entry or `wait_time` has passed.
+struct ReadCompletionsRequest {
+  FeedCursor cursor{};
+  Duration wait_time{};
+  std::size_t limit = 100;
+  bool includes_acknowledged = false;
+  TICKWIRE_FIELDS(cursor, wait_time, limit, includes_acknowledged)
 };
 
 // The next two return AppliedTick once the tick that has applied them is saved.
@@ -88,7 +103,9 @@ struct ReadEventsRequest {
   std::optional<Incarnation> incarnation{};
   // Here and below, the request fails with kFailedPrecondition if the result has another revision.
   std::optional<std::uint64_t> result_revision{};
-  TICKWIRE_FIELDS(match_id, first_sequence, limit, incarnation, result_revision)
+  Duration wait_time{};            // For the first event of the page.
+  std::vector<EventType> types{};  // Empty selects all. Only the receiving node reads it.
+  TICKWIRE_FIELDS(match_id, first_sequence, limit, incarnation, result_revision, wait_time)
 };
 
 // Returns MatchResult, or kFailedPrecondition while the match runs.
@@ -116,7 +133,8 @@ struct ListWorkersRequest {
 using ControlRequest =
     std::variant<CreateMatchRequest, IssueTokenRequest, GetMatchRequest, ListMatchesRequest,
                  SendCommandRequest, KickPlayerRequest, EndMatchRequest, ReadEventsRequest,
-                 GetResultRequest, AcknowledgeResultRequest, ListWorkersRequest, AbortMatchRequest>;
+                 GetResultRequest, AcknowledgeResultRequest, ListWorkersRequest, AbortMatchRequest,
+                 ReadCompletionsRequest>;
 
 // From a record of the match.
 struct MatchSummary {
@@ -133,13 +151,20 @@ struct MatchSummary {
   std::size_t desired_voter_count = 0;
   // False if the store has not answered. Not in messages, which summarize only running matches.
   bool is_acknowledgement_known = true;
+  std::string build{};
+  MatchLabels labels{};
+  std::optional<WallTime> creation_time{};
+  std::optional<WallTime> end_time{};
+  std::optional<std::size_t>
+      free_seat_count{};  // Of a running match. In a list, it is seconds old.
 
   [[nodiscard]] std::size_t count_voters() const {
     return (primary.id == 0 ? 0 : 1) + standbys.size() + witnesses.size();
   }
 
   TICKWIRE_FIELDS(match_id, phase, end_reason, term, primary, standbys, is_result_acknowledged,
-                  incarnation, witnesses, desired_voter_count)
+                  incarnation, witnesses, desired_voter_count, build, labels, creation_time,
+                  end_time, free_seat_count)
 };
 
 // What only the primary knows.
@@ -168,7 +193,8 @@ struct MatchStatus {
 struct MatchPage {
   std::vector<MatchSummary> matches;
   bool has_more = false;
-  TICKWIRE_FIELDS(matches, has_more)
+  std::string next_after_match_id{};  // With `has_more`.
+  TICKWIRE_FIELDS(matches, has_more, next_after_match_id)
 };
 
 struct IssuedToken {
@@ -191,10 +217,11 @@ struct SavedEvent {
 };
 
 struct EventPage {
-  std::vector<SavedEvent> events;
+  std::vector<SavedEvent> events{};
   bool is_last_page = false;          // The match is over and no event follows.
   std::uint64_t result_revision = 0;  // See MatchResult. 0 in a page from the primary.
   bool may_lack_events = false;       // See MatchResult.
+  EventSequence next_sequence = 0;    // Of the next page. The receiving node sets it.
   TICKWIRE_FIELDS(events, is_last_page, result_revision, may_lack_events)
 };
 
@@ -218,6 +245,19 @@ struct MatchResult {
       lost_nodes{};  // Replicas' nodes that have reported the loss of their data.
   TICKWIRE_FIELDS(phase, end_reason, result, last_tick, saved_tick, missing_nodes, may_lack_events,
                   missing_event_count, incarnation, result_revision, lost_nodes)
+};
+
+struct Completion {
+  MatchSummary summary;
+  std::optional<MatchResult> result;  // If it is complete and unacknowledged.
+  TICKWIRE_FIELDS(summary, result)
+};
+
+struct CompletionPage {
+  std::vector<Completion> completions{};
+  FeedCursor next_cursor;
+  bool has_restarted = false;  // The cursor was from before a restore, or has been pruned.
+  TICKWIRE_FIELDS(completions, next_cursor, has_restarted)
 };
 
 // What a worker says about itself.
@@ -245,7 +285,7 @@ struct WorkerPage {
 struct ControlResponse {
   Status status;
   std::variant<std::monostate, MatchStatus, MatchPage, IssuedToken, AppliedTick, EventPage,
-               MatchResult, WorkerPage>
+               MatchResult, WorkerPage, CompletionPage>
       body;
   TICKWIRE_FIELDS(status, body)
 };
@@ -255,6 +295,7 @@ Status validate_control_request(const ControlRequest& request);
 
 // Returns the empty string for a request that concerns no single match.
 [[nodiscard]] const std::string& get_match_id(const ControlRequest& request);
+[[nodiscard]] Duration get_wait_time(const ControlRequest& request);
 [[nodiscard]] MatchSummary summarize_match(std::string match_id, const MatchConfig& config);
 // Returns the primary and then the standbys.
 [[nodiscard]] std::vector<ReplicaEndpoint> get_members(const MatchConfig& config);

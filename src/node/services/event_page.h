@@ -12,12 +12,16 @@ class EventPageBuilder {
 
   explicit EventPageBuilder(std::size_t limit) : limit_(limit) {}
 
+  static std::size_t count_bytes(const SavedEvent& saved) {
+    return saved.event.payload.size() + kEventOverheadBytes;
+  }
+
   // Returns false if the page is now full.
   bool add_event(const EventView& event) {
     return add_saved_event({event.to_event(), event.audience});
   }
   bool add_saved_event(SavedEvent saved) {
-    byte_count_ += saved.event.payload.size() + kEventOverheadBytes;
+    byte_count_ += count_bytes(saved);
     page_.events.push_back(std::move(saved));
     return page_.events.size() < limit_ && byte_count_ < kMaxPageBytes;
   }

@@ -28,7 +28,6 @@ struct ReplicaGoneMessage {
 enum class RpcMethod : std::uint8_t {
   kProbeLoad = 16,
   kHostReplica = 17,
-  kServeRequest = 18,
   kGetHealth = 20,
   kReportTraffic = 26,
   kOfferPrimary = 28,
@@ -48,6 +47,7 @@ enum class RpcMethod : std::uint8_t {
   kCompareSpec = 100,
   kOfferHistory = 110,
   kReadArchivedHistory = 111,
+  kServeRequest = 120,
 };
 
 struct RpcRequestMessage {

@@ -26,7 +26,7 @@ void Rpc::start_call(const WorkerEndpoint& server, RpcMethod method, Bytes body,
       Call{to_peer(server), method, std::move(body), options.is_idempotent,
            scheduler_.get_now() + std::max(options.timeout, Duration(1ms)), std::move(callback),
            std::vector(options.relays.begin(), options.relays.end())});
-  transmit_request(last_call_id_, kFirstRetransmissionInterval);
+  transmit_request(last_call_id_, options.hold_time + kFirstRetransmissionInterval);
 }
 
 void Rpc::transmit_request(std::uint64_t call_id, Duration interval) {

@@ -23,6 +23,8 @@ struct CallOptions {
   // If the server is silent, each retransmission also goes through the next of these workers.
   // Rpc::call copies the list.
   std::span<const Peer> relays{};
+  // The server may take this long on purpose, so the first retransmission is that much later.
+  Duration hold_time{};
 };
 
 // A request type has TICKWIRE_FIELDS, `static constexpr RpcMethod kMethod` and `using Response`.

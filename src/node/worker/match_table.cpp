@@ -291,6 +291,7 @@ void MatchTable::update_load() {
     retry();
   }
   update_traffic();
+  report_free_seats();
   has_all_clients_ = !matches_.empty() && std::ranges::all_of(matches_, [](const auto& match) {
     return match->is_standby_with_all_clients();
   });
@@ -299,6 +300,20 @@ void MatchTable::update_load() {
   }
   const bool is_idle = is_empty_past_referral_period() && capacity_.is_idle();
   next_load_update_time_ = is_idle ? kNever : context_.get_now() + CostModel::kUpdateInterval;
+}
+
+void MatchTable::report_free_seats() {
+  std::map<Incarnation, std::size_t> counts;
+  for (const auto& match : matches_) {
+    if (match->is_primary() && match->find_match() != nullptr) {
+      counts[match->get_spec().identity.incarnation] = match->find_match()->count_free_seats();
+    }
+  }
+  if (counts != free_seat_counts_) {
+    free_seat_counts_ = counts;
+    context_.messages.send_to_control_plane(
+        FreeSeatCounts{context_.options.worker_index, std::move(counts)});
+  }
 }
 
 bool MatchTable::run_next_task() {

@@ -64,6 +64,7 @@ class MatchTable {
   [[nodiscard]] TimePoint choose_match_start_time(const HostedMatch& new_match) const;
   void update_load();
   void update_traffic();
+  void report_free_seats();
 
   WorkerContext& context_;
   DirectoryClient& directory_;
@@ -78,6 +79,7 @@ class MatchTable {
   TimePoint next_load_update_time_ = kNever;
   bool has_all_clients_ = false;  // At the last update, no replica awaited a client's handshake.
   TimePoint referral_end_time_ = TimePoint::min();
+  std::map<Incarnation, std::size_t> free_seat_counts_;  // As the control plane knows them.
   std::optional<TaskWork> unmeasured_work_;
   // Consecutive ticks or frames of one replica, which keep the priority of the first.
   struct SimulationSlice {

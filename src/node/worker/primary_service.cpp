@@ -1,5 +1,6 @@
 #include "node/worker/primary_service.h"
 
+#include <list>
 #include <set>
 
 #include "node/services/event_page.h"
@@ -12,6 +13,9 @@ using Outcome = ServeResponse::Outcome;
 
 // After a longer stall, a token's client would probably time out before the match resumes.
 constexpr Duration kMaxStallWithTokens = 3s;
+// Beyond this count, a read is answered at once, and its node repeats it after kMaxHoldTime.
+constexpr std::size_t kMaxHeldReadCount = 256;
+constexpr Duration kHoldCheckInterval = 10ms;
 
 MatchStatus get_match_status(const HostedMatch& match, const MatchRunner& runner, TimePoint now) {
   const Replica& replica = match.get_replica();
@@ -22,6 +26,7 @@ MatchStatus get_match_status(const HostedMatch& match, const MatchRunner& runner
   }
   MatchSummary summary = summarize_match(match.get_spec().match_id, replica.get_config());
   summary.desired_voter_count = static_cast<std::size_t>(replica.get_desired_voter_count());
+  summary.free_seat_count = runner.get_match().count_free_seats();
   return {std::move(summary),
           MatchProgress{.replicated_tick = replica.get_replicated_tick(),
                         .saved_tick = replica.get_saved_tick(),
@@ -146,6 +151,13 @@ ServeResponse make_unanswered_response(const HostedMatch* match, Outcome outcome
   return {.outcome = record.is_final() ? Outcome::kFinished : outcome, .record = record};
 }
 
+// A held read ends with the match, or when its replica can no longer answer it.
+bool must_hold_read(const ReadEventsRequest& request, const HostedMatch* match) {
+  return match != nullptr && match->is_primary() && match->find_match() != nullptr &&
+         match->find_match()->get_event_log().count_saved_events(
+             match->get_replica().get_saved_tick()) < request.first_sequence;
+}
+
 class RequestServer {
  public:
   RequestServer(WorkerContext& context, MatchTable& matches)
@@ -157,6 +169,10 @@ class RequestServer {
       respond({Outcome::kAnswered, {std::move(status)}});
     } else if (match == nullptr || match->find_match() == nullptr) {
       respond({Outcome::kNotPrimary});
+    } else if (const auto* const events = std::get_if<ReadEventsRequest>(&call.request);
+               events != nullptr && events->wait_time > 0s &&
+               held_reads_.size() < kMaxHeldReadCount && must_hold_read(*events, match)) {
+      hold_read(*events, *match, respond);
     } else if (call.accepts_standby && match->get_replica().get_role() == ReplicaRole::kStandby &&
                std::holds_alternative<ReadEventsRequest>(call.request)) {
       serve_standby_events(std::get<ReadEventsRequest>(call.request), *match, respond);
@@ -166,6 +182,39 @@ class RequestServer {
   }
 
  private:
+  struct HeldRead {
+    ReadEventsRequest request;
+    Incarnation incarnation = 0;
+    ReplicaId replica_id = 0;
+    TimePoint end_time;
+    Callback<ServeResponse> respond;
+  };
+
+  void hold_read(ReadEventsRequest request, const HostedMatch& match,
+                 const Callback<ServeResponse>& respond) {
+    const TimePoint end_time =
+        context_.get_now() + std::min(std::exchange(request.wait_time, 0s), kMaxHoldTime);
+    if (held_reads_.empty()) {
+      context_.scheduler.run_after(kHoldCheckInterval, [this] { check_held_reads(); });
+    }
+    held_reads_.push_back({std::move(request), match.get_spec().identity.incarnation,
+                           match.get_id(), end_time, respond});
+  }
+
+  void check_held_reads() {
+    std::erase_if(held_reads_, [this](const HeldRead& read) {
+      if (context_.get_now() < read.end_time &&
+          must_hold_read(read.request, matches_.find_replica(read.replica_id))) {
+        return false;
+      }
+      serve_call({read.request, read.incarnation}, read.respond);
+      return true;
+    });
+    if (!held_reads_.empty()) {
+      context_.scheduler.run_after(kHoldCheckInterval, [this] { check_held_reads(); });
+    }
+  }
+
   [[nodiscard]] HostedMatch* find_serving_replica(const ServeRequest& call) const {
     const std::string& match_id = get_match_id(call.request);
     if (HostedMatch* const active = matches_.find_match(match_id, call.incarnation)) {
@@ -262,6 +311,7 @@ class RequestServer {
 
   WorkerContext& context_;
   MatchTable& matches_;
+  std::list<HeldRead> held_reads_;
 };
 
 }  // namespace

@@ -25,6 +25,7 @@ HttpCall ApiClient::make_control_call(const std::string& api_url,
                                       const ControlRequest& request) const {
   HttpCall call =
       complete_call(api_url, get_control_route(request).role, encode_control_request(request));
+  call.timeout += get_wait_time(request);
   if (std::holds_alternative<CreateMatchRequest>(request)) {
     call.timeout += kMaxCreationTime;
   }

@@ -106,6 +106,7 @@ std::span<const ControlRoute> get_control_routes() {
       {"GET", "/v1/matches/{match_id}/result", kAdmin, GetResultRequest(), MatchResult()},
       {"POST", "/v1/matches/{match_id}/result/acknowledge", kAdmin, AcknowledgeResultRequest(),
        std::monostate()},
+      {"GET", "/v1/completions", kAdmin, ReadCompletionsRequest(), CompletionPage()},
       {"GET", "/v1/workers", kAdmin, ListWorkersRequest(), WorkerPage()},
   };
   return routes;

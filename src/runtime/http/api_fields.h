@@ -2,9 +2,14 @@
 #pragma once
 
 #include "node/services/control.h"
-#include "runtime/http/json_mapping.h"
+#include "runtime/http/query_fields.h"
 
 namespace tickwire {
+
+inline const std::vector<std::string>& get_phase_names() {
+  static const std::vector<std::string> names{"running", "ended", "aborted", "unresolved"};
+  return names;
+}
 
 template <class Value>
   requires std::same_as<Value, EndMatchRequest> || std::same_as<Value, std::monostate>
@@ -36,6 +41,7 @@ inline void map_fields(JsonMapper& mapper, CreateMatchRequest& request) {
   mapper.map("standby_count", spec.standby_count);
   mapper.map("max_downlink_kbit_s", spec.max_downlink_kbit_s);
   mapper.map("parameters", spec.parameters);
+  mapper.map("labels", spec.labels);
   mapper.map("allows_fault_injection", spec.allows_fault_injection);
 }
 
@@ -49,6 +55,19 @@ inline void map_fields(JsonMapper& mapper, IssueTokenRequest& request) {
 inline void map_fields(JsonMapper& mapper, ListMatchesRequest& request) {
   mapper.map("after_match_id", request.after_match_id);
   mapper.map("limit", request.limit);
+  MatchFilter& filter = request.filter;
+  mapper.map_enum("phase", filter.phase, get_phase_names());
+  mapper.map("is_result_acknowledged", filter.is_acknowledged);
+  mapper.map_optional_text("build", filter.build);
+  map_label_filter(mapper, "labels", filter.labels);
+  mapper.map("min_free_seats", filter.min_free_seats);
+}
+
+inline void map_fields(JsonMapper& mapper, ReadCompletionsRequest& request) {
+  map_feed_cursor(mapper, "cursor", request.cursor);
+  mapper.map_seconds("wait_s", request.wait_time);
+  mapper.map("limit", request.limit);
+  mapper.map("includes_acknowledged", request.includes_acknowledged);
 }
 
 inline void map_fields(JsonMapper& mapper, SendCommandRequest& request) {
@@ -65,16 +84,13 @@ inline void map_fields(JsonMapper& mapper, ReadEventsRequest& request) {
   mapper.map("limit", request.limit);
   mapper.map_id("incarnation", request.incarnation);
   mapper.map("result_revision", request.result_revision);
+  mapper.map_seconds("wait_s", request.wait_time);
+  map_type_filter(mapper, "types", request.types);
 }
 
 inline void map_fields(JsonMapper& mapper, ListWorkersRequest& request) {
   mapper.map("cursor", request.cursor);
   mapper.map("limit", request.limit);
-}
-
-inline const std::vector<std::string>& get_phase_names() {
-  static const std::vector<std::string> names{"running", "ended", "aborted", "unresolved"};
-  return names;
 }
 
 inline void map_fields(JsonMapper& mapper, WorkerEndpoint& worker) {
@@ -126,6 +142,11 @@ inline void map_fields(JsonMapper& mapper, MatchSummary& summary) {
   mapper.map_id("incarnation", summary.incarnation);
   mapper.map_enum("phase", summary.phase, get_phase_names());
   mapper.map("end_reason", summary.end_reason);
+  mapper.map("build", summary.build);
+  mapper.map("labels", summary.labels);
+  mapper.map_seconds("creation_unix_time_s", summary.creation_time);
+  mapper.map_seconds("end_unix_time_s", summary.end_time);
+  mapper.map("free_seat_count", summary.free_seat_count);
   mapper.map("term", summary.term);
   mapper.map("primary", summary.primary);
   mapper.map("standbys", summary.standbys);
@@ -157,6 +178,7 @@ inline void map_fields(JsonMapper& mapper, MatchStatus& status) {
 inline void map_fields(JsonMapper& mapper, MatchPage& page) {
   mapper.map_required("matches", page.matches);
   mapper.map("has_more", page.has_more);
+  mapper.map("next_after_match_id", page.next_after_match_id);
 }
 
 inline void map_fields(JsonMapper& mapper, IssuedToken& token) {
@@ -187,6 +209,7 @@ inline void map_fields(JsonMapper& mapper, SavedEvent& saved) {
 
 inline void map_fields(JsonMapper& mapper, EventPage& page) {
   mapper.map_required("events", page.events);
+  mapper.map("next_sequence", page.next_sequence);
   mapper.map("is_last_page", page.is_last_page);
   mapper.map("may_lack_events", page.may_lack_events);
   mapper.map("result_revision", page.result_revision);
@@ -204,6 +227,17 @@ inline void map_fields(JsonMapper& mapper, MatchResult& result) {
   mapper.map("missing_event_count", result.missing_event_count);
   mapper.map_id("incarnation", result.incarnation);
   mapper.map("result_revision", result.result_revision);
+}
+
+inline void map_fields(JsonMapper& mapper, Completion& completion) {
+  mapper.map_required("match", completion.summary);
+  mapper.map("result", completion.result);
+}
+
+inline void map_fields(JsonMapper& mapper, CompletionPage& page) {
+  mapper.map_required("completions", page.completions);
+  map_feed_cursor(mapper, "next_cursor", page.next_cursor);
+  mapper.map("has_restarted", page.has_restarted);
 }
 
 }  // namespace tickwire

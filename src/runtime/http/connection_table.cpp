@@ -14,7 +14,7 @@ void ConnectionTable::add_connection(int socket, const IpAddress& source, bool i
   sockets.emplace(++last_sequence_, socket);
   pool.eviction_order.insert(make_eviction_key(sockets));
   positions_[socket] = {&pool, source, last_sequence_};
-  if (++pool.connection_count > kMaxWaitingCount) {
+  if (++pool.connection_count > pool.max_count) {
     const int evicted_socket = std::get<int>(*pool.eviction_order.begin());
     shutdown(evicted_socket, SHUT_RDWR);
     remove_connection(evicted_socket);

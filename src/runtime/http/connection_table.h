@@ -16,7 +16,12 @@ class ConnectionTable {
  public:
   static constexpr unsigned kMaxWaitingCount = 1024;  // Of each kind.
 
-  // Makes `socket` the newest of its kind. Above kMaxWaitingCount, shuts down the oldest one of the
+  // The long polls of a node can all be answered at once, so their connections get further room.
+  explicit ConnectionTable(std::size_t long_poll_count = 0) {
+    pools_[1].max_count += long_poll_count;
+  }
+
+  // Makes `socket` the newest of its kind. Above its limit, shuts down the oldest one of the
   // source that has the most, which its owner then sees as an error and closes.
   void add_connection(int socket, const IpAddress& source, bool is_authenticated);
   // Call it before `socket` is closed. Ignores an unknown one.
@@ -30,6 +35,7 @@ class ConnectionTable {
     std::map<IpAddress, Sockets> sockets_by_source;
     std::set<EvictionKey> eviction_order;
     std::size_t connection_count = 0;
+    std::size_t max_count = kMaxWaitingCount;
   };
   struct Position {
     Pool* pool = nullptr;

@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "common/error.h"
+#include "node/services/control.h"
 #include "runtime/http/batch_acceptor.h"
 #include "runtime/http/connection_table.h"
 #include "runtime/network/udp_socket.h"
@@ -19,8 +20,10 @@
 namespace tickwire {
 namespace {
 
-// The waiting connections of both kinds, plus as many whose request is being handled.
-constexpr unsigned kMaxConnectionCount = 3 * ConnectionTable::kMaxWaitingCount;
+// The waiting connections of both kinds, plus as many whose request is being handled, plus the
+// long polls in both states.
+constexpr unsigned kMaxConnectionCount =
+    3 * ConnectionTable::kMaxWaitingCount + 2 * kMaxLongPollCount;
 constexpr unsigned kIdleTimeoutSeconds = 30;
 // A proxy fails the request for which it reuses a connection that the server is closing, so the
 // proxy's idle timeout must expire first.
@@ -276,7 +279,7 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
   std::mutex mutex_;
   std::condition_variable exchange_completed_;
   std::map<std::uint64_t, Exchange> exchanges_;
-  ConnectionTable connections_;
+  ConnectionTable connections_{kMaxLongPollCount};
   // The newest last. Open connections may still refer to the others.
   std::vector<TlsCredentials> renewed_credentials_;
   std::uint64_t last_exchange_id_ = 0;

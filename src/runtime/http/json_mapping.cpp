@@ -113,6 +113,17 @@ void JsonMapper::map_seconds(const std::string& name, Duration& duration) {
   }
 }
 
+void JsonMapper::map_list(const std::string& name, std::vector<std::string>& elements) {
+  std::string text = fmt::format("{}", fmt::join(elements, ","));
+  map_optional_text(name, text);
+  elements = text.empty() ? std::vector<std::string>() : split_text(text, ',');
+}
+
+void JsonMapper::map_null(const std::string& name) {
+  std::optional<bool> absent_value;
+  map(name, absent_value);
+}
+
 void JsonMapper::map_choice(const std::string& name, std::size_t& index,
                             const std::vector<std::string>& names) {
   std::string text = index < names.size() ? names[index] : "unknown";
@@ -132,11 +143,13 @@ Json JsonMapper::write_value(ParameterValues& values) {
   return object;
 }
 
-void JsonMapper::read_value(const std::string& label, const Json& json, bool& value) {
+void JsonMapper::read_value(const std::string& label, const Json& field, bool& value) {
+  const Json json = parse_query_value(field);
   json.is_boolean() ? void(value = json.get<bool>()) : fail(label, "true or false", json);
 }
 
-void JsonMapper::read_value(const std::string& label, const Json& json, double& value) {
+void JsonMapper::read_value(const std::string& label, const Json& field, double& value) {
+  const Json json = parse_query_value(field);
   json.is_number() ? void(value = json.get<double>()) : fail(label, "a number", json);
 }
 
@@ -167,13 +180,30 @@ void JsonMapper::read_value(const std::string& label, const Json& json, Paramete
   }
 }
 
+void JsonMapper::read_value(const std::string& label, const Json& json, TextMap& values) {
+  if (!json.is_object()) {
+    fail(label, "an object", json);
+    return;
+  }
+  for (const auto& [name, value] : json.items()) {
+    if (!value.is_null()) {
+      read_value(fmt::format("{}[{}]", label, quote_text(name)), value, values[name]);
+    }
+  }
+}
+
+Json JsonMapper::parse_query_value(const Json& field) const {
+  if (mode_ != Mode::kReadQuery || !field.is_string()) {
+    return field;
+  }
+  const Result<Json> parsed = parse_json(field.get<std::string>());
+  return parsed.is_ok() ? *parsed : field;
+}
+
 // Languages with one type of number may write 8 as 8.0.
 std::uint64_t JsonMapper::read_integer(const std::string& label, const Json& field,
                                        std::uint64_t max_value) {
-  const Result<Json> parsed = mode_ == Mode::kReadQuery && field.is_string()
-                                  ? parse_json(field.get<std::string>())
-                                  : Result<Json>(field);
-  const Json& json = parsed.is_ok() ? *parsed : field;
+  const Json json = parse_query_value(field);
   const double number = json.is_number_float() ? json.get<double>() : -1;
   const bool is_exact_float = number >= 0 && number < 0x1p53 && number == std::floor(number);
   if (!json.is_number_unsigned() && !is_exact_float) {

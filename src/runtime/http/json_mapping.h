@@ -29,7 +29,8 @@ std::string format_json(const Json& json, int indent = -1);
 // Writes the fields of one struct to a JSON object, or reads them from one.
 class JsonMapper {
  public:
-  // A strict reader refuses unknown fields. kReadQuery is strict, and parses integers from strings.
+  // A strict reader refuses unknown fields. kReadQuery is strict, and parses other types from
+  // strings.
   enum class Mode : std::uint8_t { kWrite, kRead, kReadStrictly, kReadQuery };
 
   template <class Value>
@@ -92,6 +93,21 @@ class JsonMapper {
     time = std::chrono::time_point<Clock, Duration>(duration);
   }
 
+  template <class Clock>
+  void map_seconds(const std::string& name,
+                   std::optional<std::chrono::time_point<Clock, Duration>>& time) {
+    if (has_field(name)) {
+      time.emplace();
+    }
+    time ? map_seconds(name, *time) : map_null(name);
+  }
+  // For a query: the elements appear as one string, separated by commas.
+  void map_list(const std::string& name, std::vector<std::string>& elements);
+  // Refuses a field whose value `actual` has the right type, but is not `expected`.
+  void reject_field(const std::string& name, std::string_view expected, const Json& actual) {
+    fail(path_ + name, expected, actual);
+  }
+
   // `names` holds the name of each enumerator, in order.
   template <class Enum>
   void map_enum(const std::string& name, Enum& value, const std::vector<std::string>& names) {
@@ -99,8 +115,18 @@ class JsonMapper {
     map_choice(name, index, names);
     value = static_cast<Enum>(index);
   }
+  template <class Enum>
+  void map_enum(const std::string& name, std::optional<Enum>& value,
+                const std::vector<std::string>& names) {
+    if (has_field(name)) {
+      value.emplace();
+    }
+    value ? map_enum(name, *value, names) : map_null(name);
+  }
 
  private:
+  using TextMap = std::map<std::string, std::string>;
+
   JsonMapper(Mode mode, Json object, std::string path)
       : mode_(mode), object_(std::move(object)), path_(std::move(path)) {}
 
@@ -126,6 +152,7 @@ class JsonMapper {
   }
   static Json write_value(Address& address) { return to_string(address); }
   static Json write_value(ParameterValues& values);
+  static Json write_value(TextMap& values) { return values; }
 
   template <class Value>
   void read_value(const std::string& label, const Json& json, Value& value) {
@@ -160,17 +187,21 @@ class JsonMapper {
   void read_value(const std::string& label, const Json& json, std::optional<Element>& value) {
     read_value(label, json, value.emplace());
   }
-  void read_value(const std::string& label, const Json& json, bool& value);
-  void read_value(const std::string& label, const Json& json, double& value);
+  void read_value(const std::string& label, const Json& field, bool& value);
+  void read_value(const std::string& label, const Json& field, double& value);
   void read_value(const std::string& label, const Json& json, std::string& value);
   void read_value(const std::string& label, const Json& json, Address& value);
   void read_value(const std::string& label, const Json& json, ParameterValues& values);
+  void read_value(const std::string& label, const Json& json, TextMap& values);
+  // Returns the value that a query's text stands for, and any other `field` unchanged.
+  [[nodiscard]] Json parse_query_value(const Json& field) const;
   // Returns 0 after an error.
   std::uint64_t read_integer(const std::string& label, const Json& field, std::uint64_t max_value);
 
   [[nodiscard]] bool has_field(const std::string& name) const;
   void map_choice(const std::string& name, std::size_t& index,
                   const std::vector<std::string>& names);
+  void map_null(const std::string& name);
   void require_field(const std::string& name);
   [[nodiscard]] Status finish_object() const;
   void fail(const std::string& label, std::string_view expected, const Json& actual);

@@ -1,0 +1,54 @@
+// Serves the reads of events. The waiting requests that are at the same event of a
+// match share each read, and the control plane filters it, so a primary's work does not depend on
+// their number.
+#pragma once
+
+#include "node/requests/waiter_table.h"
+
+namespace tickwire {
+
+class MatchLocator;
+
+class EventReader {
+ public:
+  EventReader(ServiceContext& context, MatchLocator& locator)
+      : context_(context), locator_(locator) {}
+
+  void handle_request(const ReadEventsRequest& request, Callback<ControlResponse> respond);
+  void finish_requests(const Status& status) { waiters_.finish_all(status); }
+
+ private:
+  struct Key {
+    std::string match_id;
+    std::optional<Incarnation> incarnation;
+    std::optional<std::uint64_t> result_revision;
+    EventSequence sequence = 0;
+    std::uint64_t unshared_id = 0;  // A request that does not wait gets reads of its own.
+    auto operator<=>(const Key&) const = default;
+  };
+  struct Waiter {
+    TimePoint end_time;
+    TimePoint scan_end_time;  // Until then it reads further full pages, even if it does not wait.
+    Callback<ControlResponse> respond;
+    std::size_t limit = 0;
+    std::vector<EventType> types;
+    EventPage page;
+    std::size_t byte_count = 0;
+    bool has_read = false;
+
+    // Returns false if the page can take nothing after `source`.
+    bool append_events(const EventPage& source);
+    void finish(const Status& status) const;
+  };
+
+  void forward_read(const ReadEventsRequest& request, Callback<ControlResponse> respond);
+  void start_read(const Key& key, Duration hold_time);
+  void handle_page(const Key& key, TimePoint retry_time, const ControlResponse& response);
+
+  ServiceContext& context_;
+  MatchLocator& locator_;
+  WaiterTable<Key, Waiter> waiters_{context_.scheduler};
+  std::uint64_t last_unshared_id_ = 0;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,202 @@
+// The completion feed, reads of events that wait or filter, and the filtered list.
+#include "node/voting_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class WaitingRequestTest : public VotingTest {
+ protected:
+  void SetUp() override {
+    start_match(6);
+    node_index = find_uninvolved_node(match);
+  }
+
+  void submit_requests(const ControlRequest& request, std::size_t count = 1) {
+    for (std::size_t index = 0; index < count; ++index) {
+      cluster->submit_request(node_index, request, [this](ControlResponse response) {
+        responses.push_back(std::move(response));
+      });
+    }
+  }
+
+  template <class Page>
+  Page wait_for_page(Duration timeout, std::size_t count = 1) {
+    EXPECT_TRUE(cluster->run_until([&] { return responses.size() == count; }, timeout));
+    for (const ControlResponse& response : responses) {
+      EXPECT_EQ(response.status.get_message(), "");
+    }
+    return std::get<Page>(std::exchange(responses, {}).at(count - 1).body);
+  }
+
+  static ReadEventsRequest make_echo_read(Duration wait_time, EventSequence first = 1) {
+    return {.match_id = "m",
+            .first_sequence = first,
+            .wait_time = wait_time,
+            .types = {get_test_schema().echo_event}};
+  }
+
+  int node_index = 0;
+  std::vector<ControlResponse> responses;
+};
+
+TEST_F(WaitingRequestTest, FeedAnswersSoonAfterTheEndWithTheResult) {
+  submit_requests(ReadCompletionsRequest{.wait_time = 30s});
+  cluster->run_for(10s);
+  ASSERT_THAT(responses, IsEmpty());
+  call<AppliedTick>(EndMatchRequest{"m"});
+  const auto page = wait_for_page<CompletionPage>(100ms);
+  ASSERT_THAT(page.completions, SizeIs(1));
+  EXPECT_EQ(serialize(page.completions[0].result),
+            serialize(std::optional(call<MatchResult>(GetResultRequest{"m"}))));
+  EXPECT_GT(page.completions[0].summary.end_time, match.creation_time.value() + 10s);
+
+  const TimePoint start_time = cluster->get_time();
+  const auto empty_page = call<CompletionPage>(ReadCompletionsRequest{page.next_cursor, 3s});
+  EXPECT_THAT(empty_page.completions, IsEmpty());
+  EXPECT_EQ(empty_page.next_cursor, page.next_cursor);
+  EXPECT_NEAR(to_seconds(cluster->get_time() - start_time), 3, 0.05);
+}
+
+TEST_F(WaitingRequestTest, FeedReportsAStoreOutageAndContinuesAfterIt) {
+  submit_requests(ReadCompletionsRequest{.wait_time = 30s});
+  cluster->run_for(1s);
+  cluster->get_store().set_all_member_states(StoreMemberState::kKilled);
+  call<AppliedTick>(EndMatchRequest{"m"});
+  EXPECT_EQ(get_error(ReadCompletionsRequest{.wait_time = 2s}).get_code(),
+            StatusCode::kUnavailable);
+  cluster->get_store().set_all_member_states(StoreMemberState::kRunning);
+  EXPECT_THAT(wait_for_page<CompletionPage>(5s).completions, SizeIs(1));
+}
+
+TEST_F(WaitingRequestTest, FeedHasAMatchThatHasLostItsVoters) {
+  node_index = 0;
+  while (std::ranges::count(voters, SimulatedNode::make_name(node_index),
+                            [](const VoterEndpoint& voter) { return voter.worker.node; }) > 0) {
+    ++node_index;
+  }
+  apply_to_nodes(voters, &SimulatedNode::lose_power);
+  ASSERT_TRUE(wait_for_phase(MatchPhase::kUnresolved));
+  submit_requests(ReadCompletionsRequest{.wait_time = 30s});
+  const auto page = wait_for_page<CompletionPage>(kUploadGracePeriod + 200ms);
+  ASSERT_THAT(page.completions, SizeIs(1));
+  EXPECT_EQ(page.completions[0].summary.phase, MatchPhase::kUnresolved);
+}
+
+TEST_F(WaitingRequestTest, WaitingRequestsShareTheirStoreRequests) {
+  const auto count_store_requests = [&] {
+    cluster->run_for(1s);
+    const std::size_t count = cluster->get_store().get_attempt_count();
+    cluster->run_for(8s);
+    return static_cast<double>(cluster->get_store().get_attempt_count() - count);
+  };
+  const ReadCompletionsRequest request{.wait_time = 60s};
+  submit_requests(request);
+  const double single_count = count_store_requests();
+  submit_requests(request, kMaxLongPollCount - 1);
+  EXPECT_LT(count_store_requests(), 1.1 * single_count);
+  EXPECT_THAT(get_error(request, node_index), is_error(StatusCode::kResourceExhausted, "wait_s"));
+  call<AppliedTick>(EndMatchRequest{"m"}, node_index);
+  EXPECT_THAT(wait_for_page<CompletionPage>(1s, kMaxLongPollCount).completions, SizeIs(1));
+}
+
+TEST_F(WaitingRequestTest, EventReadsWaitForTheirTypeWithoutLoadingThePrimary) {
+  const auto measure_load = [&] {
+    cluster->run_for(5s);
+    return get_node(match.primary).get_worker_stats().load;
+  };
+  submit_requests(make_echo_read(60s));
+  const double single_load = measure_load();
+  submit_requests(make_echo_read(60s), 3999);
+  EXPECT_LT(measure_load(), 1.1 * single_load);
+  ASSERT_THAT(responses, IsEmpty());
+  const Tick tick = call<AppliedTick>(SendCommandRequest{"m", "emit"}).tick;
+  const auto page = wait_for_page<EventPage>(100ms, 4000);
+  ASSERT_THAT(page.events, SizeIs(1));
+  EXPECT_EQ(page.events[0].event.tick, tick);
+  EXPECT_GT(page.events[0].event.sequence, 1);
+  EXPECT_GT(page.next_sequence, page.events[0].event.sequence);
+}
+
+TEST_F(WaitingRequestTest, EventReadFollowsAFailoverAndEndsWithTheMatch) {
+  submit_requests(make_echo_read(60s));
+  cluster->run_for(1s);
+  get_node(match.primary).lose_power();
+  cluster->run_for(2s);
+  call<AppliedTick>(SendCommandRequest{"m", "emit"}, node_index);
+  const auto page = wait_for_page<EventPage>(2s);
+  EXPECT_THAT(page.events, SizeIs(1));
+  EXPECT_THAT(call<EventPage>(make_echo_read(500ms, page.next_sequence), node_index).events,
+              IsEmpty());
+  submit_requests(make_echo_read(60s, page.next_sequence));
+  cluster->run_for(1s);
+  call<AppliedTick>(EndMatchRequest{"m"}, node_index);
+  EXPECT_TRUE(wait_for_page<EventPage>(1s).is_last_page);
+}
+
+TEST_F(WaitingRequestTest, FilteredPageSpansManyUnfilteredOnes) {
+  MatchSpec spec = make_test_spec("busy");
+  spec.parameters["event_interval_ticks"] = 1.0;
+  call<MatchStatus>(CreateMatchRequest{spec});
+  for (int count = 0; count < 3; ++count) {
+    cluster->run_for(18s);
+    call<AppliedTick>(SendCommandRequest{"busy", "emit"});
+  }
+  ReadEventsRequest request = make_echo_read(0s);
+  request.match_id = "busy";
+  EXPECT_THAT(call<EventPage>(request).events, SizeIs(3));
+  call<AppliedTick>(EndMatchRequest{"busy"});
+  request.limit = 2;
+  const auto first_page = call<EventPage>(request);
+  EXPECT_THAT(first_page.events, SizeIs(2));
+  EXPECT_FALSE(first_page.is_last_page);
+  request.first_sequence = first_page.next_sequence;
+  const auto last_page = call<EventPage>(request);
+  EXPECT_THAT(last_page.events, SizeIs(1));
+  EXPECT_TRUE(last_page.is_last_page);
+}
+
+TEST_F(WaitingRequestTest, DrainDoesNotWaitForThem) {
+  submit_requests(ReadCompletionsRequest{.wait_time = 60s});
+  submit_requests(make_echo_read(60s));
+  cluster->run_for(1s);
+  SimulatedNode& node = cluster->get_node(node_index);
+  node.start_drain();
+  EXPECT_TRUE(cluster->run_until([&] { return !node.is_running(); }, 15s));
+  EXPECT_THAT(responses, SizeIs(2));
+}
+
+TEST_F(WaitingRequestTest, ListFindsLabelsAndFreeSeatsAfterAFailover) {
+  MatchSpec spec = make_test_spec("duel");
+  spec.player_capacity = 2;
+  spec.labels = {{"mode", "duel"}};
+  const MatchSummary duel = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+  EXPECT_EQ(duel.labels, spec.labels);
+  EXPECT_EQ(duel.build, game.build);
+  EXPECT_EQ(duel.free_seat_count, 2);
+  node_index = find_uninvolved_node(duel);
+  get_node(duel.primary).kill();
+  join_match({"duel", "p"}, node_index);
+  cluster->run_for(5s);
+  const auto list_matches = [&](std::size_t min_free_seats) {
+    return call<MatchPage>(ListMatchesRequest{.filter = {.labels = spec.labels,
+                                                         .min_free_seats = min_free_seats}},
+                           node_index)
+        .matches;
+  };
+  EXPECT_THAT(list_matches(1),
+              ElementsAre(Field(&MatchSummary::creation_time, duel.creation_time)));
+  EXPECT_THAT(list_matches(2), IsEmpty());
+  spec.labels = {{"mode", "other"}};
+  EXPECT_EQ(get_error(CreateMatchRequest{spec}, node_index).get_code(), StatusCode::kAlreadyExists);
+  spec.labels = {{"mode", "a,b"}};
+  EXPECT_THAT(get_error(CreateMatchRequest{spec}, node_index),
+              is_error(StatusCode::kInvalidArgument, "the label mode"));
+}
+
+}  // namespace
+}  // namespace tickwire::test
