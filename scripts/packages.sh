@@ -8,7 +8,7 @@ BUILD_PACKAGES=(
   libcivetweb-dev libcli11-dev libmicrohttpd-dev libcurl4-openssl-dev libfmt-dev
   libhwy-dev libisal-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
   libzstd-dev nlohmann-json3-dev prometheus-cpp-dev robin-map-dev zlib1g-dev
-  libgnutls28-dev libmbedtls-dev libpq-dev libsqlite3-dev
+  libboost1.81-dev libgnutls28-dev libmbedtls-dev libpq-dev libsqlite3-dev
   clang-19 libbpf-dev libmnl-dev libxdp-dev
   libbenchmark-dev libbox2d-dev libgmock-dev libgtest-dev librapidcheck-dev liburing-dev
 )

@@ -51,6 +51,9 @@ if(TICKWIRE_BUILD_SERVER)
   tickwire_add_module(runtime tickwire_node CURL::libcurl PkgConfig::microhttpd
     prometheus-cpp::core spdlog::spdlog Threads::Threads tomlplusplus::tomlplusplus PkgConfig::xdp
     PostgreSQL::PostgreSQL)
+  # Only the headers of Beast and Asio are used, so an installation does not depend on Boost.
+  find_path(BOOST_INCLUDE_DIRECTORY boost/beast/websocket.hpp REQUIRED)
+  target_include_directories(tickwire_runtime SYSTEM PRIVATE ${BOOST_INCLUDE_DIRECTORY})
   include(${PROJECT_SOURCE_DIR}/cmake/xdp_program.cmake)
   tickwire_add_module(migration tickwire_runtime)
   tickwire_add_module(cli tickwire_migration tickwire_client CLI11::CLI11)

@@ -10,8 +10,9 @@
 
 namespace tickwire {
 
-// Reaches servers over IPv4, IPv6 and NAT64, and replaces a socket that stops working. Only for
-// NAT64 does it start a thread, for a DNS lookup. Not thread-safe. In each frame:
+// Reaches servers over IPv4, IPv6 and NAT64, and replaces a socket that stops working. Falls back
+// to WebSocket while UDP gets no answer. Only for NAT64 does it start a thread, for a DNS lookup.
+// Not thread-safe. In each frame:
 //
 //   const TimePoint now = udp_client.receive();
 //   ... submit inputs to `udp_client.get_client()` ...
@@ -31,6 +32,9 @@ class UdpClient {
 
   [[nodiscard]] Client& get_client();
   [[nodiscard]] const Client& get_client() const;
+
+  // True while UDP gets no answer and a WebSocket does. Loss then costs more lag.
+  [[nodiscard]] bool is_using_websocket() const;
 
   // Hands the datagrams that have arrived to the client. Returns the time to
   // pass to the client until the next call of `receive` or `send`. Does not block.

@@ -156,6 +156,36 @@ TEST_F(PlayerNetworksTest, Ipv4AndIpv6PlayersShareAMatchThroughFailovers) {
   EXPECT_THAT(*read_file("/proc/net/snmp6"), testing::ContainsRegex("Ip6FragCreates\\s+0\n"));
 }
 
+TEST_F(PlayerNetworksTest, PlayersWithoutUdpPlayThroughFailoversAndReturnToUdp) {
+  if (!enter_private_network()) {
+    return;
+  }
+  start_servers();
+  add_network(1);
+  enable_ipv4(1);
+  run_script("ip -n n1 rule add ipproto udp blackhole");
+  const TestPlayer& blocked_at_join = add_player(1);
+  add_network(2);
+  enable_ipv6(2);
+  const TestPlayer& blocked_later = add_player(2);
+  const auto wait_for_transport = [&](bool is_websocket) {
+    return wait_until([&] {
+      return blocked_at_join.is_using_websocket() == is_websocket &&
+             blocked_later.is_using_websocket() == is_websocket;
+    });
+  };
+  expect_progress("after the join");
+  run_script("ip -6 -n n2 rule add ipproto udp blackhole");
+  ASSERT_TRUE(wait_for_transport(/*is_websocket=*/true));
+  for (int count = 0; count < 3; ++count) {
+    fail_over();
+  }
+  run_script("ip -n n1 rule del ipproto udp blackhole; ip -6 -n n2 rule del ipproto udp blackhole");
+  ASSERT_TRUE(wait_for_transport(/*is_websocket=*/false));
+  run_script("ip -n n1 rule add ipproto tcp blackhole; ip -6 -n n2 rule add ipproto tcp blackhole");
+  expect_progress("over UDP again");
+}
+
 TEST_F(PlayerNetworksTest, PlayersChangeTheirIpFamilyDuringAMatch) {
   if (!enter_private_network()) {
     return;

@@ -55,6 +55,8 @@ class TestPlayer {
            !has_disconnected();
   }
 
+  [[nodiscard]] bool is_using_websocket() const { return is_using_websocket_; }
+
   // `command` is a literal.
   void send_command(const char* command) { pending_command_ = command; }
 
@@ -84,12 +86,14 @@ class TestPlayer {
       udp_client.send();
       while (client.poll_event()) {
       }
+      is_using_websocket_ = udp_client.is_using_websocket();
       acknowledged_sequence_ = client.get_acknowledged_sequence();
     }
     disconnect_reason_ = client.get_disconnect_reason();
   }
 
   std::atomic<const char*> pending_command_ = nullptr;
+  std::atomic<bool> is_using_websocket_ = false;
   std::atomic<InputSequence> acknowledged_sequence_ = 0;
   std::atomic<DisconnectReason> disconnect_reason_ = DisconnectReason::kNone;
   std::jthread thread_;

@@ -22,8 +22,11 @@ class ClientSocket {
   void send(const Address& destination, ByteSpan payload, TimePoint now);
   // The payload is valid until the next call.
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
-  // Returns when a datagram can be received, and at the latest after `timeout`.
-  void wait_for_input(Duration timeout) { NativeSocket::wait_for_input(sockets_, timeout); }
+  void list_waits(std::vector<SocketWait>& waits) const {
+    for (const NativeSocket& socket : sockets_) {
+      socket.list_waits(waits);
+    }
+  }
 
  private:
   // Returns false if the device has no route to `destination`.

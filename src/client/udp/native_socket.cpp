@@ -1,139 +1,18 @@
 #include "client/udp/native_socket.h"
 
-#ifdef _WIN32
-#include <winsock2.h>
-#include <ws2tcpip.h>
-#else
-#include <fcntl.h>
-#include <netdb.h>
-#include <netinet/in.h>
-#include <poll.h>
-#include <sys/socket.h>
-#include <unistd.h>
-#endif
-
-#include <algorithm>
-#include <cerrno>
-#include <cstring>
 #include <system_error>
 #include <thread>
 
+#include "client/udp/socket_calls.h"
 #include "common/error.h"
 
 namespace tickwire {
 namespace {
 
+using namespace socket_calls;
+
 // Holds a full snapshot of a large world between two frames.
 constexpr int kReceiveBufferBytes = 1 << 20;
-
-#ifdef _WIN32
-
-using Handle = SOCKET;
-using BufferSize = int;
-constexpr Handle kInvalidHandle = INVALID_SOCKET;
-constexpr int kSendFlags = 0;
-constexpr std::array kUnreachableErrors{WSAENETUNREACH, WSAEHOSTUNREACH, WSAEADDRNOTAVAIL};
-constexpr std::array kInvalidationErrors{WSAESHUTDOWN, WSAENOTCONN, WSAECONNABORTED, WSAENETDOWN};
-constexpr std::array kForeignHandleErrors{WSAENOTSOCK, WSANOTINITIALISED};
-// A closed remote port, such as a dead primary's, an expired hop limit and an oversized datagram.
-constexpr std::array kSkippedReceiveErrors{WSAECONNRESET, WSAENETRESET, WSAEMSGSIZE};
-
-int get_last_error() { return WSAGetLastError(); }
-
-// Winsock counts these calls, so the application's own are not affected.
-void acquire_socket_library() {
-  WSADATA data;
-  WSAStartup(MAKEWORD(2, 2), &data);
-}
-
-void release_socket_library() { WSACleanup(); }
-
-Handle create_socket(int family) {
-  const Handle handle = WSASocketW(family, SOCK_DGRAM, 0, nullptr, 0, WSA_FLAG_NO_HANDLE_INHERIT);
-  if (u_long is_non_blocking = 1; handle != kInvalidHandle) {
-    ioctlsocket(handle, static_cast<long>(FIONBIO), &is_non_blocking);
-  }
-  return handle;
-}
-
-void close_socket(Handle handle) { closesocket(handle); }
-
-void poll_sockets(std::span<pollfd> entries, int timeout_ms) {
-  WSAPoll(entries.data(), static_cast<ULONG>(entries.size()), timeout_ms);
-}
-
-#else
-
-using Handle = int;
-using BufferSize = std::size_t;
-constexpr Handle kInvalidHandle = -1;
-constexpr int kSendFlags = MSG_NOSIGNAL;
-constexpr std::array kUnreachableErrors{ENETUNREACH, EHOSTUNREACH, EADDRNOTAVAIL};
-// iOS reclaims the sockets of a suspended application, and Android those of a lost network.
-constexpr std::array kInvalidationErrors{EPIPE, ENOTCONN, ECONNABORTED, ENETDOWN};
-constexpr std::array kForeignHandleErrors{EBADF, ENOTSOCK};
-constexpr std::array kSkippedReceiveErrors{ECONNREFUSED, EINTR};
-
-int get_last_error() { return errno; }
-void acquire_socket_library() {}
-void release_socket_library() {}
-
-Handle create_socket(int family) {
-#ifdef SOCK_CLOEXEC
-  return socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-#else
-  const Handle handle = socket(family, SOCK_DGRAM, 0);
-  if (handle != kInvalidHandle) {
-    fcntl(handle, F_SETFD, FD_CLOEXEC);
-    fcntl(handle, F_SETFL, O_NONBLOCK);
-  }
-  return handle;
-#endif
-}
-
-void close_socket(Handle handle) { close(handle); }
-
-void poll_sockets(std::span<pollfd> entries, int timeout_ms) {
-  poll(entries.data(), static_cast<nfds_t>(entries.size()), timeout_ms);
-}
-
-#endif
-
-bool contains_error(int error, const auto& errors) { return std::ranges::count(errors, error) > 0; }
-
-void set_option(Handle handle, int level, int name, int value) {
-  setsockopt(handle, level, name, reinterpret_cast<const char*>(&value), sizeof value);
-}
-
-union NativeAddress {
-  sockaddr_in6 ipv6{};
-  sockaddr_in ipv4;
-  sockaddr generic;
-};
-
-// Returns the size of the result.
-socklen_t write_native_address(const Address& address, NativeAddress& result) {
-  if (address.is_ipv4()) {
-    result.ipv4 = {};
-    result.ipv4.sin_family = AF_INET;
-    result.ipv4.sin_port = htons(address.port);
-    std::memcpy(&result.ipv4.sin_addr, &address.ip[12], sizeof result.ipv4.sin_addr);
-    return sizeof result.ipv4;
-  }
-  result.ipv6.sin6_family = AF_INET6;
-  result.ipv6.sin6_port = htons(address.port);
-  std::memcpy(&result.ipv6.sin6_addr, address.ip.data(), address.ip.size());
-  return sizeof result.ipv6;
-}
-
-Address read_native_address(const NativeAddress& native) {
-  if (native.generic.sa_family == AF_INET) {
-    return Address::from_ipv4(ntohl(native.ipv4.sin_addr.s_addr), ntohs(native.ipv4.sin_port));
-  }
-  Address address{.port = ntohs(native.ipv6.sin6_port)};
-  std::memcpy(address.ip.data(), &native.ipv6.sin6_addr, address.ip.size());
-  return address;
-}
 
 }  // namespace
 
@@ -142,7 +21,7 @@ Status NativeSocket::open() {
     return {};
   }
   acquire_socket_library();
-  const Handle handle = create_socket(is_ipv4_ ? AF_INET : AF_INET6);
+  const Handle handle = create_socket(is_ipv4_ ? AF_INET : AF_INET6, SOCK_DGRAM);
   NativeAddress wildcard;
   const socklen_t size =
       write_native_address(is_ipv4_ ? Address::from_ipv4(0, 0) : Address(), wildcard);
@@ -210,19 +89,23 @@ std::optional<NativeSocket::Datagram> NativeSocket::receive(std::span<std::byte>
   return std::nullopt;
 }
 
-void NativeSocket::wait_for_input(std::span<NativeSocket, 2> sockets, Duration timeout) {
-  std::array<pollfd, 2> entries{};
-  std::size_t count = 0;
-  for (const NativeSocket& socket : sockets) {
-    if (socket.handle_) {
-      entries[count++] = {static_cast<Handle>(*socket.handle_), POLLIN, 0};
-    }
+void NativeSocket::list_waits(std::vector<SocketWait>& waits) const {
+  if (handle_) {
+    waits.push_back({*handle_});
   }
-  if (count == 0) {
+}
+
+void wait_for_sockets(std::span<const SocketWait> waits, Duration timeout) {
+  if (waits.empty()) {
     std::this_thread::sleep_for(timeout);
     return;
   }
-  poll_sockets(std::span(entries).first(count),
+  std::vector<pollfd> entries;
+  for (const SocketWait& wait : waits) {
+    entries.push_back({static_cast<Handle>(wait.handle),
+                       static_cast<short>(wait.has_output ? POLLIN | POLLOUT : POLLIN), 0});
+  }
+  poll_sockets(entries,
                static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count()));
 }
 

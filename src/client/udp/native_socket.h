@@ -10,6 +10,14 @@
 
 namespace tickwire {
 
+struct SocketWait {
+  std::uintptr_t handle = 0;
+  bool has_output = false;
+};
+
+// Returns when a socket can receive or can send its output, after `timeout`, or at a signal.
+void wait_for_sockets(std::span<const SocketWait> waits, Duration timeout);
+
 // A non-blocking UDP socket of one IP family. It raises no signal, and no child process inherits
 // it. It closes itself when the system has invalidated it.
 class NativeSocket {
@@ -37,8 +45,7 @@ class NativeSocket {
   // The payload points into `buffer`, and is truncated to its size.
   std::optional<Datagram> receive(std::span<std::byte> buffer);
 
-  // Returns when one of the open ones among `sockets` can receive, after `timeout`, or at a signal.
-  static void wait_for_input(std::span<NativeSocket, 2> sockets, Duration timeout);
+  void list_waits(std::vector<SocketWait>& waits) const;
 
  private:
   // Closes the socket and returns true if `error` means that the socket is unusable.

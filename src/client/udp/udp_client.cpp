@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/udp/client_socket.h"
+#include "client/udp/client_transport.h"
 #include "common/error.h"
 #include "transport/connect_token.h"
 
@@ -84,7 +84,7 @@ class UdpClient::Implementation {
   }
 
   Client client;
-  ClientSocket socket;
+  ClientTransport socket;
   std::optional<LinkModel> link;
   TimePoint receive_time = read_clock();
   bool has_skipped_send = false;
@@ -113,6 +113,8 @@ UdpClient& UdpClient::operator=(UdpClient&&) noexcept = default;
 
 Client& UdpClient::get_client() { return implementation_->client; }
 const Client& UdpClient::get_client() const { return implementation_->client; }
+
+bool UdpClient::is_using_websocket() const { return implementation_->socket.is_using_websocket(); }
 
 TimePoint UdpClient::receive() { return implementation_->receive(); }
 

@@ -41,6 +41,7 @@ struct NodeConfig {
   // limit the number of matches. It is off by default because it needs privileges and bypasses the
   // firewall. See journal/af-xdp.md.
   std::string client_xdp_device;
+  bool accepts_websockets = false;
   UdpListenerConfig peer;
   Address api_address;
   std::string api_certificate_file;

@@ -163,6 +163,15 @@ void NodeMetrics::record_health(const Health& health) {
   set_value(
       get_gauge("tickwire_outbox_pending_uploads", "Outbox files whose data the store may lack"),
       health.control_plane.pending_upload_count);
+  set_value(get_gauge("tickwire_websocket_connections", "Open WebSocket connections of players"),
+            health.websocket.connection_count);
+  set_total(
+      get_counter("tickwire_websocket_refused_connections_total",
+                  "WebSocket connections that were closed because of a limit on their number"),
+      health.websocket.refused_connection_count);
+  set_total(get_counter("tickwire_websocket_dropped_datagrams_total",
+                        "Datagrams to players that were dropped behind a TCP backlog"),
+            health.websocket.dropped_datagram_count);
 }
 
 std::string NodeMetrics::format_text() {

@@ -6,6 +6,7 @@
 #include "common/rate_limiter.h"
 #include "node/control_plane/control_plane.h"
 #include "runtime/disk/journal_thread.h"
+#include "runtime/network/websocket_gateway.h"
 #include "runtime/process/worker_report.h"
 #include "runtime/system/system.h"
 
@@ -25,6 +26,7 @@ class NodeMetrics {
     bool is_ready = false;
     bool is_journal_healthy = false;
     ControlPlaneStats control_plane;
+    WebSocketStats websocket{};
   };
   void record_health(const Health& health);
 

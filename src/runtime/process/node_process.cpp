@@ -259,7 +259,8 @@ void NodeProcess::add_node_routes() {
     monitor_.get_metrics().record_health(
         {.is_ready = get_state().unready_reason.empty(),
          .is_journal_healthy = monitor_.check_journal_health(read_monotonic_clock()).is_ok(),
-         .control_plane = get_control_state().stats});
+         .control_plane = get_control_state().stats,
+         .websocket = threads_.get_websocket_stats()});
     return HttpResponse{.headers = {{"Content-Type", "text/plain; version=0.0.4"}},
                         .body = monitor_.get_metrics().format_text()};
   });

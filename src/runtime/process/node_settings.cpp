@@ -171,6 +171,10 @@ std::vector<NodeSetting> make_listener_settings() {
       make_setting("client.xdp_device", "",
                    "Serve players through AF_XDP on this network device; worker N takes queue N",
                    kName, &NodeConfig::client_xdp_device),
+      make_setting("client.websocket", "true",
+                   "Also accept players over WebSocket, on the TCP ports of client.bind, unless "
+                   "its port is 0",
+                   kBoolean, &NodeConfig::accepts_websockets),
       make_setting("peer.bind", "127.0.0.1:7500",
                    "UDP address for other nodes; the node uses `threads` + 1 ports from this one",
                    kAddress, &NodeConfig::peer, &UdpListenerConfig::bind_address),

@@ -57,9 +57,11 @@ Status NodeThreads::start(const NodeConfig& config, WorkerOptions options, NodeS
   const Result<std::shared_ptr<XdpProgram>> xdp_program = attach_xdp_program(config);
   TICKWIRE_RETURN_IF_ERROR(xdp_program);
   options.worker_count = config.thread_count;
+  std::vector<Address> client_addresses;
   for (std::size_t index = 0; index < config.thread_count; ++index) {
     Result<BoundListener> client = bind_listener(config.client, index);
     TICKWIRE_RETURN_IF_ERROR(client);
+    client_addresses.push_back(client->socket.get_local_address());
     Result<BoundListener> peer = bind_listener(config.peer, index);
     TICKWIRE_RETURN_IF_ERROR(peer);
     Result<std::unique_ptr<DatagramChannel>> channel =
@@ -77,6 +79,12 @@ Status NodeThreads::start(const NodeConfig& config, WorkerOptions options, NodeS
     workers_.push_back(std::make_unique<WorkerThread>(
         options, std::move(*channel), std::move(peer->socket), services, journal.get_queue(index)));
     options.recovered_voter_entries.clear();
+  }
+  // The number of a UDP port that the kernel has chosen may be taken in TCP.
+  if (config.accepts_websockets && config.client.bind_address.port != 0) {
+    Result<std::unique_ptr<WebSocketGateway>> gateway = WebSocketGateway::start(client_addresses);
+    TICKWIRE_RETURN_IF_ERROR(gateway);
+    gateway_ = *std::move(gateway);
   }
   Result<BoundListener> peer = bind_listener(config.peer, config.thread_count);
   TICKWIRE_RETURN_IF_ERROR(peer);

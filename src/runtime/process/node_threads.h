@@ -1,6 +1,7 @@
 // The workers and the control plane of a node, with their sockets.
 #pragma once
 
+#include "runtime/network/websocket_gateway.h"
 #include "runtime/process/control_thread.h"
 #include "runtime/process/node_config.h"
 #include "runtime/process/worker_thread.h"
@@ -33,12 +34,16 @@ class NodeThreads {
   [[nodiscard]] const std::vector<WorkerEndpoint>& get_worker_endpoints() const {
     return worker_endpoints_;
   }
+  [[nodiscard]] WebSocketStats get_websocket_stats() const {
+    return gateway_ ? gateway_->get_stats() : WebSocketStats();
+  }
 
  private:
   WakeupEvent control_wakeup_;
   std::vector<WorkerEndpoint> worker_endpoints_;
   std::vector<std::unique_ptr<WorkerThread>> workers_;
   std::unique_ptr<ControlThread> control_;
+  std::unique_ptr<WebSocketGateway> gateway_;  // May be null.
 };
 
 }  // namespace tickwire

@@ -1,0 +1,35 @@
+# A stream transport for players without UDP
+
+With UDP blocked, a client timed out after 10 s. The fix must cost the UDP players nothing, and keep failover.
+
+## Where the stream ends
+
+| Option | Verdict |
+| --- | --- |
+| Each worker polls its own TCP connections | Not built. It puts handshakes and system calls per player on the tick thread. |
+| One connection to any node, with the destination in each message | Not built. It needs one port only, but that node's failure then interrupts matches that it does not host, and the relay must know which destinations are allowed. |
+| One connection per replica, relayed by a thread through a local UDP socket | Chosen. The worker, the token and the protocol are unchanged, and a change of transport is a change of address, which the protocol already handles. |
+
+The relay would have made all stream clients share one source address, and with it the worker's limit on invalid requests. So it
+derives a loopback address from each client's network.
+
+The node uses Boost.Beast, whose headers cost about 30 s per build and add no dependency to an installation. The client has its own
+framing of about 60 lines: it talks only to nodes, and a library would have to be bundled for four platforms.
+
+## Returning to UDP
+
+Sending each datagram on both transports would make the replica challenge the two addresses in turn. The client repeats its Hello
+instead, which a worker answers without state. A network might pass that and block the rest, so the interval doubles with each
+fallback.
+
+## Stale snapshots
+
+A limit on unsent bytes would cut every full snapshot, which is one burst. A limit on the time for which any bytes are unsent
+passes bursts and ends standing queues. 30 ms is two ticks, and no other value was measured.
+
+## Measuring
+
+The kernel had no netem, so the benchmark relays packets between two TUN devices. It also refused CUBIC as a namespace's default,
+so only the host's BBR was measured. `docs/websocket.md` has the table. At 80 ms and 2% loss, the rate falls to 45 views per
+second, where UDP keeps 59. The probable cause is that the send budget takes a retransmission's delay for a queue; this was not
+traced.

@@ -1,0 +1,297 @@
+#include "runtime/network/websocket_gateway.h"
+
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+#include <xxhash.h>
+
+#include <atomic>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/udp.hpp>
+#include <boost/asio/ip/v6_only.hpp>
+#include <boost/beast/websocket.hpp>
+#include <list>
+#include <thread>
+
+#include "common/error.h"
+#include "runtime/system/system.h"
+#include "transport/packet_type.h"
+
+namespace tickwire {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+using asio::ip::tcp;
+using asio::ip::udp;
+using ErrorCode = boost::system::error_code;
+
+// A burst may wait this long for TCP's window. Later datagrams are dropped until it has left.
+constexpr Duration kMaxBacklogTime = 30ms;
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+asio::ip::address to_asio_address(const Address& address) {
+  const asio::ip::address_v6 ip(address.ip);
+  return address.is_ipv4() ? asio::ip::address(make_address_v4(asio::ip::v4_mapped, ip)) : ip;
+}
+
+std::uint64_t hash_network(const asio::ip::address& address) {
+  const asio::ip::address_v6 ip =
+      address.is_v4() ? make_address_v6(asio::ip::v4_mapped, address.to_v4()) : address.to_v6();
+  return XXH3_64bits(ip.to_bytes().data(), ip.is_v4_mapped() ? 16 : 8);
+}
+
+class Connection;
+
+struct GatewayState {
+  WebSocketLimits limits;
+  std::list<Connection*> pending{};  // Oldest first.
+  std::atomic<std::uint64_t> connection_count = 0;
+  std::atomic<std::uint64_t> refused_connection_count = 0;
+  std::atomic<std::uint64_t> dropped_datagram_count = 0;
+};
+
+// Lives while one of its operations is in progress.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(GatewayState& gateway, tcp::socket socket, std::uint64_t network)
+      : gateway_(gateway),
+        network_(network),
+        stream_(std::move(socket)),
+        relay_(stream_.get_executor()),
+        timer_(stream_.get_executor()),
+        deadline_(read_monotonic_clock() + gateway.limits.timeout),
+        pending_position_(gateway.pending.insert(gateway.pending.end(), this)) {
+    ++gateway_.connection_count;
+  }
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection() {
+    end_pending();
+    --gateway_.connection_count;
+  }
+
+  [[nodiscard]] std::uint64_t get_network() const { return network_; }
+
+  void start(const udp::endpoint& worker) {
+    ErrorCode error;
+    std::ignore = stream_.next_layer().set_option(tcp::no_delay(true), error);
+    stream_.binary(true);
+    stream_.auto_fragment(false);
+    stream_.read_message_max(kMaxDatagramBytes);
+    wait_for_deadline();
+    stream_.async_accept([self = shared_from_this(), worker](ErrorCode accept_error) {
+      if (accept_error || self->open_relay(worker)) {
+        self->close();
+        return;
+      }
+      self->read_message();
+      self->read_datagram();
+    });
+  }
+
+  void close() {
+    end_pending();
+    ErrorCode error;
+    std::ignore = stream_.next_layer().close(error);
+    std::ignore = relay_.close(error);
+    timer_.cancel();
+  }
+
+ private:
+  // The worker limits invalid requests by their source's IP address. So each network of clients
+  // gets a loopback address of its own, of which only IPv4 has several.
+  ErrorCode open_relay(const udp::endpoint& worker) {
+    ErrorCode error;
+    if (!relay_.open(worker.protocol(), error) && worker.address().is_v4()) {
+      const asio::ip::address_v4 source(0x7f80'0000 +
+                                        static_cast<std::uint32_t>(network_ % 0x7f'ffff));
+      std::ignore = relay_.bind({source, 0}, error);
+    }
+    return error || relay_.non_blocking(true, error) ? error : relay_.connect(worker, error);
+  }
+
+  void end_pending() {
+    if (std::exchange(is_pending_, false)) {
+      gateway_.pending.erase(pending_position_);
+    }
+  }
+
+  void wait_for_deadline() {
+    timer_.expires_at(deadline_);
+    timer_.async_wait([self = shared_from_this()](ErrorCode error) {
+      error || !self->stream_.next_layer().is_open() || read_monotonic_clock() >= self->deadline_
+          ? self->close()
+          : self->wait_for_deadline();
+    });
+  }
+
+  void read_message() {
+    message_.clear();
+    stream_.async_read(message_, [self = shared_from_this()](ErrorCode error, std::size_t) {
+      error ? self->close() : self->relay_message();
+    });
+  }
+
+  void relay_message() {
+    if (!is_pending_) {
+      deadline_ = read_monotonic_clock() + gateway_.limits.timeout;
+    } else if (++pending_message_count_ > gateway_.limits.max_pending_message_count) {
+      close();
+      return;
+    }
+    ErrorCode error;  // The datagram is then lost.
+    relay_.send(message_.data(), 0, error);
+    read_message();
+  }
+
+  void read_datagram() {
+    relay_.async_receive(asio::buffer(datagram_),
+                         [self = shared_from_this()](ErrorCode error, std::size_t size) {
+                           error ? self->close() : self->relay_datagram(size);
+                         });
+  }
+
+  void relay_datagram(std::size_t size) {
+    const PacketType type = get_packet_type(ByteSpan(datagram_).first(size));
+    if (type == PacketType::kConnectReply || type >= PacketType::kServerData) {
+      end_pending();
+    }
+    if (has_standing_backlog()) {
+      ++gateway_.dropped_datagram_count;
+      read_datagram();
+      return;
+    }
+    stream_.async_write(asio::buffer(datagram_, size),
+                        [self = shared_from_this()](ErrorCode error, std::size_t) {
+                          error ? self->close() : self->read_datagram();
+                        });
+  }
+
+  bool has_standing_backlog() {
+    int unsent_byte_count = 0;
+    ioctl(stream_.next_layer().native_handle(), SIOCOUTQNSD, &unsent_byte_count);
+    const TimePoint now = read_monotonic_clock();
+    if (unsent_byte_count == 0) {
+      backlog_start_time_ = now;
+    }
+    return now > backlog_start_time_ + kMaxBacklogTime;
+  }
+
+  GatewayState& gateway_;
+  std::uint64_t network_;
+  beast::websocket::stream<tcp::socket, /*deflateSupported=*/false> stream_;
+  udp::socket relay_;
+  asio::steady_timer timer_;
+  TimePoint deadline_;
+  TimePoint backlog_start_time_;
+  bool is_pending_ = true;
+  std::list<Connection*>::iterator pending_position_;
+  std::size_t pending_message_count_ = 0;
+  beast::flat_static_buffer<kMaxDatagramBytes + 1> message_;
+  std::array<std::byte, kMaxDatagramBytes> datagram_{};
+};
+
+class Gateway final : public WebSocketGateway {
+ public:
+  explicit Gateway(const WebSocketLimits& limits) : state_{limits} {}
+  Gateway(const Gateway&) = delete;
+  Gateway& operator=(const Gateway&) = delete;
+  ~Gateway() override { context_.stop(); }
+
+  // Throws boost::system::system_error.
+  void listen(const Address& address) {
+    const tcp::endpoint endpoint(to_asio_address(address), address.port);
+    Listener& listener = listeners_.emplace_back(
+        tcp::acceptor(context_, endpoint.protocol()), asio::steady_timer(context_),
+        udp::endpoint(endpoint.address().is_unspecified() ? asio::ip::address_v4::loopback()
+                                                          : endpoint.address(),
+                      address.port));
+    listener.acceptor.set_option(tcp::acceptor::reuse_address(true));
+    if (!address.is_ipv4()) {
+      listener.acceptor.set_option(asio::ip::v6_only(false));
+    }
+    listener.acceptor.bind(endpoint);
+    listener.acceptor.listen();
+    accept_connection(listener);
+  }
+
+  void start_thread() {
+    thread_ = std::jthread([this] {
+      set_thread_name("websocket");
+      context_.run();
+    });
+  }
+
+  [[nodiscard]] WebSocketStats get_stats() const override {
+    return {state_.connection_count, state_.refused_connection_count,
+            state_.dropped_datagram_count};
+  }
+
+ private:
+  struct Listener {
+    tcp::acceptor acceptor;
+    asio::steady_timer retry_timer;
+    udp::endpoint worker;
+    tcp::endpoint client{};  // Of the connection that is being accepted.
+  };
+
+  void accept_connection(Listener& listener) {
+    listener.acceptor.async_accept(listener.client, [this, &listener](ErrorCode error,
+                                                                      tcp::socket socket) {
+      if (error) {  // Such as a lack of descriptors.
+        listener.retry_timer.expires_after(kAcceptRetryDelay);
+        listener.retry_timer.async_wait(
+            [this, &listener](ErrorCode) { accept_connection(listener); });
+        return;
+      }
+      if (const std::uint64_t network = hash_network(listener.client.address());
+          admit_connection(network)) {
+        std::make_shared<Connection>(state_, std::move(socket), network)->start(listener.worker);
+      }
+      accept_connection(listener);
+    });
+  }
+
+  bool admit_connection(std::uint64_t network) {
+    const WebSocketLimits& limits = state_.limits;
+    if (state_.connection_count >= limits.max_connection_count ||
+        std::cmp_greater_equal(
+            std::ranges::count(state_.pending, network, &Connection::get_network),
+            limits.max_pending_count_per_network)) {
+      ++state_.refused_connection_count;
+      return false;
+    }
+    if (state_.pending.size() >= limits.max_pending_count) {
+      ++state_.refused_connection_count;
+      state_.pending.front()->close();
+    }
+    return true;
+  }
+
+  GatewayState state_;  // Outlives the connections, which the context's operations own.
+  asio::io_context context_{1};
+  std::list<Listener> listeners_;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<WebSocketGateway>> WebSocketGateway::start(
+    std::span<const Address> worker_addresses, const WebSocketLimits& limits) {
+  auto gateway = std::make_unique<Gateway>(limits);
+  for (const Address& address : worker_addresses) {
+    try {
+      gateway->listen(address);
+    } catch (const boost::system::system_error& error) {
+      return make_error(
+          StatusCode::kUnavailable,
+          "cannot accept WebSocket connections on TCP address {}: {}; free that port, "
+          "or set client.websocket to false",
+          to_string(address), error.code().message());
+    }
+  }
+  gateway->start_thread();
+  return {std::move(gateway)};
+}
+
+}  // namespace tickwire

@@ -1,0 +1,189 @@
+// The gateway between the client's stream and a UDP socket that stands for a worker.
+#include "runtime/network/websocket_gateway.h"
+
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include <list>
+
+#include "client/udp/websocket_stream.h"
+#include "local_cluster/port_reservation.h"
+#include "runtime/network/udp_socket.h"
+#include "support/runtime_fixture.h"
+#include "transport/packet_type.h"
+
+namespace tickwire::test {
+namespace {
+
+Bytes make_datagram(PacketType type, std::size_t size = 48) {
+  Bytes datagram(size, static_cast<std::byte>(size));
+  datagram.front() = static_cast<std::byte>(type);
+  return datagram;
+}
+
+class WebSocketGatewayTest : public testing::Test {
+ protected:
+  void start_gateway(const WebSocketLimits& limits = {}) {
+    ASSERT_TRUE(worker.open().is_ok());
+    gateway = *WebSocketGateway::start(std::array{address}, limits);
+  }
+
+  WebSocketStream& open_stream() {
+    WebSocketStream& stream = streams.emplace_back(address);
+    EXPECT_TRUE(wait_until([&] {
+      std::ignore = stream.receive();
+      return stream.is_open() || stream.has_failed();
+    }));
+    return stream;
+  }
+
+  // Sends `datagram` through the gateway, and remembers its source for `send_from_worker`.
+  void expect_uplink(WebSocketStream& stream, const Bytes& datagram) {
+    stream.send(datagram);
+    pollfd entry{worker.descriptor.get(), POLLIN, 0};
+    ASSERT_EQ(poll(&entry, 1, 60'000), 1);
+    Bytes received(2000);
+    socklen_t size = sizeof relay_address;
+    received.resize(
+        recvfrom(entry.fd, received.data(), received.size(), 0, &relay_address.generic, &size));
+    EXPECT_EQ(received, datagram);
+  }
+
+  void send_from_worker(const Bytes& datagram) {
+    sendto(worker.descriptor.get(), datagram.data(), datagram.size(), 0, &relay_address.generic,
+           relay_address.get_size());
+  }
+
+  void expect_downlink(WebSocketStream& stream, const Bytes& datagram) {
+    send_from_worker(datagram);
+    EXPECT_TRUE(wait_until([&] {
+      const std::optional<ByteSpan> payload = stream.receive();
+      return payload && std::ranges::equal(*payload, datagram);
+    }));
+  }
+
+  WebSocketStream& open_admitted_stream() {
+    WebSocketStream& stream = open_stream();
+    expect_uplink(stream, make_datagram(PacketType::kConnect));
+    expect_downlink(stream, make_datagram(PacketType::kConnectReply));
+    return stream;
+  }
+
+  static bool wait_for_failure(WebSocketStream& stream) {
+    return wait_until([&] {
+      std::ignore = stream.receive();
+      return stream.has_failed();
+    });
+  }
+
+  struct WorkerSocket {
+    Status open() const {
+      const auto native = SocketAddress::from_address(address, AF_INET);
+      return bind(descriptor.get(), &native.generic, native.get_size()) == 0
+                 ? Status()
+                 : make_system_error("bind");
+    }
+    Address address;
+    FileDescriptor descriptor{socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+  };
+
+  PortReservation ports;
+  Address address = make_loopback_address(*ports.reserve_ports(1));
+  WorkerSocket worker{address};
+  SocketAddress relay_address;
+  std::unique_ptr<WebSocketGateway> gateway;
+  std::list<WebSocketStream> streams;
+};
+
+TEST_F(WebSocketGatewayTest, RelaysDatagramsOfEverySizeBothWays) {
+  start_gateway();
+  WebSocketStream& stream = open_stream();
+  for (const std::size_t size : std::array<std::size_t, 5>{1, 125, 126, 127, kMaxDatagramBytes}) {
+    expect_uplink(stream, make_datagram(PacketType::kClientData, size));
+    expect_downlink(stream, make_datagram(PacketType::kServerData, size));
+  }
+  EXPECT_NE(relay_address.to_address().ip, address.ip);
+  stream.send(Bytes(kMaxDatagramBytes + 1));
+  EXPECT_TRUE(wait_for_failure(stream));
+}
+
+TEST_F(WebSocketGatewayTest, MessagesWithoutATokenDoNotExtendAConnection) {
+  start_gateway({.max_pending_message_count = SIZE_MAX, .timeout = 300ms});
+  WebSocketStream& stream = open_stream();
+  EXPECT_TRUE(wait_until([&] {
+    stream.send(make_datagram(PacketType::kHello));
+    std::ignore = stream.receive();
+    return stream.has_failed();
+  }));
+  EXPECT_TRUE(wait_until([&] { return gateway->get_stats().connection_count == 0; }));
+}
+
+TEST_F(WebSocketGatewayTest, OnlyPendingConnectionsHaveALimitOfMessages) {
+  start_gateway({.max_pending_message_count = 2, .timeout = 1h});
+  WebSocketStream& admitted = open_admitted_stream();
+  WebSocketStream& pending = open_stream();
+  for (int count = 0; count < 2; ++count) {
+    expect_uplink(pending, make_datagram(PacketType::kHello));
+    expect_downlink(pending, make_datagram(PacketType::kChallenge));
+  }
+  pending.send(make_datagram(PacketType::kHello));
+  EXPECT_TRUE(wait_for_failure(pending));
+  for (int count = 0; count < 5; ++count) {
+    expect_uplink(admitted, make_datagram(PacketType::kClientData));
+  }
+}
+
+TEST_F(WebSocketGatewayTest, NewConnectionDisplacesTheOldestPendingOneAndNoPlayer) {
+  start_gateway({.max_pending_count = 2, .timeout = 1h});
+  WebSocketStream& admitted = open_admitted_stream();
+  WebSocketStream& oldest = open_stream();
+  WebSocketStream& newer = open_stream();
+  EXPECT_TRUE(open_stream().is_open());
+  EXPECT_TRUE(wait_for_failure(oldest));
+  expect_uplink(newer, make_datagram(PacketType::kHello));
+  expect_uplink(admitted, make_datagram(PacketType::kClientData));
+  EXPECT_EQ(gateway->get_stats().refused_connection_count, 1);
+}
+
+TEST_F(WebSocketGatewayTest, LimitsPendingConnectionsOfANetwork) {
+  start_gateway({.max_pending_count_per_network = 1, .timeout = 1h});
+  open_admitted_stream();
+  EXPECT_TRUE(open_stream().is_open());
+  EXPECT_TRUE(open_stream().has_failed());
+}
+
+TEST_F(WebSocketGatewayTest, LimitsAllConnections) {
+  start_gateway({.max_connection_count = 1, .timeout = 1h});
+  open_admitted_stream();
+  EXPECT_TRUE(open_stream().has_failed());
+}
+
+TEST_F(WebSocketGatewayTest, DropsDatagramsBehindABacklogAndResumesAfterIt) {
+  start_gateway({.timeout = 1h});
+  WebSocketStream& stream = open_admitted_stream();
+  EXPECT_TRUE(wait_until([&] {
+    for (int count = 0; count < 8; ++count) {
+      send_from_worker(make_datagram(PacketType::kFirstShard, kMaxDatagramBytes));
+    }
+    return gateway->get_stats().dropped_datagram_count > 0;
+  }));
+  const Bytes fresh = make_datagram(PacketType::kServerData);
+  EXPECT_TRUE(wait_until([&] {
+    send_from_worker(fresh);
+    while (const std::optional<ByteSpan> payload = stream.receive()) {
+      if (std::ranges::equal(*payload, fresh)) {
+        return true;
+      }
+    }
+    return false;
+  }));
+}
+
+TEST_F(WebSocketGatewayTest, ErrorNamesAPortThatIsInUse) {
+  start_gateway();
+  EXPECT_THAT(WebSocketGateway::start(std::array{address}).get_status().get_message(),
+              testing::HasSubstr(to_string(address) + ": Address already in use"));
+}
+
+}  // namespace
+}  // namespace tickwire::test
