@@ -91,3 +91,10 @@ of every 16.7 ms, or all of it in the last column; the loads are endless loops.
 The first guess was one nice value for all loads, but their weights add up. Raising a starved load's priority later would be exact,
 but needs a privilege that a node may lack. So the value is chosen at the start, from the worker's unanswered requests. The cost: a
 late load of a burst stays at 1.4% of a saturated core, and a worker that needs over 90% of its core falls behind during a load.
+
+## Standbys load with the primary again
+
+The primary loaded first so that a crashing level ended one node and not three. With game processes it ends none. Placing the
+standbys at once would change the timing of every creation, bypass the pacing of bursts, and triple the loads of a request with bad
+parameters. So they are placed once the primary's load has run for 250 ms. Simulated, with 10 s loads: one creation takes under
+10.5 s instead of 20 s, and the bursts of `CreationTimeTest` meet their limits of three and two load times, where they took four.

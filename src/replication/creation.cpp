@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kSeedingTimeout = 3s;
 // A load may take longer than a drain. The request is then repeated on another node.
 constexpr Duration kMaxLoadTimeWhileLeaving = 1s;
+// The standbys wait for a load of up to this long, which spares them a level that fails at once.
+constexpr Duration kMaxExclusiveLoadTime = 250ms;
 
 }  // namespace
 
@@ -51,7 +53,11 @@ Status Creation::seed_standbys(TimePoint now) {
     timeout_time_ = now + kSeedingTimeout;
   }
   if (!state_.has_loaded_game) {
+    place_spares_during_load(now);
     return {};
+  }
+  if (!std::exchange(has_seen_game_load_, true)) {
+    spares_.clear_search_status();  // The failure of a search during the load may be outdated.
   }
   if (now >= timeout_time_) {
     return make_error(StatusCode::kUnavailable, "the standbys were not seeded within {} ms",
@@ -74,6 +80,20 @@ Status Creation::seed_standbys(TimePoint now) {
   }
   register_when_ready(now);
   return {};
+}
+
+// Nothing fails the creation yet, so that an error of the primary's own load wins. For the same
+// reason a spare whose load has failed is not replaced: the level may fail everywhere.
+void Creation::place_spares_during_load(TimePoint now) {
+  if (now - kMaxExclusiveLoadTime < state_.game_load_start_time) {
+    return;
+  }
+  spares_.remove_spares(
+      [](const Follower& spare) { return !spare.is_fit() && spare.get_load_status().is_ok(); },
+      now);
+  if (std::ssize(spares_) < proposal_.standby_count) {
+    spares_.search_spare(nullptr, now);
+  }
 }
 
 void Creation::register_when_ready(TimePoint now) {

@@ -19,6 +19,7 @@ class Creation {
 
  private:
   Status seed_standbys(TimePoint now);
+  void place_spares_during_load(TimePoint now);
   void register_when_ready(TimePoint now);
   void send_creation_notices(TimePoint now);
 
@@ -30,6 +31,7 @@ class Creation {
   TimePoint timeout_time_;
   TimePoint poll_time_;
   TimePoint notice_time_ = kNever;
+  bool has_seen_game_load_ = false;
 };
 
 }  // namespace tickwire::replication

@@ -52,6 +52,7 @@ class FollowerSet {
   [[nodiscard]] bool lacks_history(const Follower& follower) const;
   // The error of the last search, if it failed.
   [[nodiscard]] const Status& get_search_status() const { return search_status_; }
+  void clear_search_status() { search_status_ = {}; }
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   auto begin() { return followers_.begin(); }

@@ -52,6 +52,10 @@ void Replica::create_match(const RecordIdentity& identity, TimePoint now, const 
   implementation_->update(now);
 }
 
+void Replica::record_game_load_start(TimePoint now) {
+  implementation_->get_state().game_load_start_time = now;
+}
+
 void Replica::finish_game_load(Status status, TimePoint now) {
   implementation_->finish_game_load(std::move(status), now);
   implementation_->update(now);

@@ -76,10 +76,13 @@ class Replica {
   // Makes this the first primary of a new match. Requires kEmpty. The incarnation must be
   // the voter's. If there are too few machines, the match starts with fewer
   // standbys, but at least one; if they only lack capacity, it is refused. The role stays
-  // kCreating until ReplicaHost::register_match has answered. No standby is
-  // placed before `finish_game_load`, so that a level that cannot load costs one attempt.
+  // kCreating until ReplicaHost::register_match has answered. Standbys are placed after
+  // `finish_game_load`, or during a slow load; see `record_game_load_start`.
   void create_match(const RecordIdentity& identity, TimePoint now, const Bytes& extension = {});
 
+  // In kCreating. If the load does not end soon, the standbys are placed and load meanwhile. So a
+  // level that fails at once costs one attempt, and a slow one costs one load time.
+  void record_game_load_start(TimePoint now);
   // Reports that the host has an instance of the game, which in kCreating is at tick 0. A seed
   // waits for that, unless the match has no other standby. After an error the replica ends in
   // kDiscarded; one that has its seed needs `set_game_failed` as well.

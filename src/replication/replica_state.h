@@ -95,7 +95,8 @@ class ReplicaState {
   std::uint64_t schedule_version = 0;
 
   bool has_loaded_game = false;
-  bool has_load_failed = false;  // See Replica::set_game_failed.
+  TimePoint game_load_start_time = kNever;  // Only in kCreating.
+  bool has_load_failed = false;             // See Replica::set_game_failed.
   bool is_diverged = false;
   bool awaits_full_state = false;  // The divergence ends with a frame that has the full state.
   std::string divergence_detail;

@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -101,7 +100,7 @@ class GameLoadTest : public ClusterTest {
   std::vector<ControlResponse> responses;
 };
 
-TEST_F(GameLoadTest, StandbysLoadConcurrentlyAfterThePrimaryWhileAnotherMatchPlays) {
+TEST_F(GameLoadTest, AllReplicasLoadConcurrentlyWhileAnotherMatchPlays) {
   start_cluster({.cluster = {.node_count = 3}});
   create_match("running");
   const Client& client = join_match({"running", "alice"}).get_client();
@@ -109,8 +108,9 @@ TEST_F(GameLoadTest, StandbysLoadConcurrentlyAfterThePrimaryWhileAnotherMatchPla
   set_all_conditions({.extra_load_cost = kLoadTime});
 
   submit_creation("slow");
-  EXPECT_FALSE(wait_for_responses(2 * kLoadTime));
-  ASSERT_TRUE(wait_for_responses(200ms));
+  EXPECT_FALSE(wait_for_responses(kLoadTime));
+  ASSERT_TRUE(wait_for_responses(500ms));
+  cluster->run_for(kLoadTime);
   EXPECT_TRUE(responses[0].status.is_ok()) << responses[0].status.get_message();
   EXPECT_EQ(get_summary("slow").standbys.size(), 2U);
   EXPECT_GE(client.get_view().get_tick() - first_tick, 1195U);
@@ -118,15 +118,24 @@ TEST_F(GameLoadTest, StandbysLoadConcurrentlyAfterThePrimaryWhileAnotherMatchPla
   EXPECT_TRUE(join_match({"slow", "bob"}).get_client().has_view());
 }
 
-TEST_F(GameLoadTest, NewLevelIsLoadedOnOneNodeFirst) {
+TEST_F(GameLoadTest, SlowLoadThatFailsEverywhereGivesThePrimarysError) {
   start_cluster({.cluster = {.node_count = 3}});
   set_all_conditions({.extra_load_cost = kLoadTime});
+  submit_creation("no-such-map");
+  ASSERT_TRUE(wait_for_responses(3 * kLoadTime + 1s));
+  EXPECT_THAT(responses[0].status, is_error(StatusCode::kInvalidArgument, "no map is named dust"));
+  EXPECT_LE(load_count, 9);
+}
+
+TEST_F(GameLoadTest, StandbysThatLoadFasterThanThePrimaryWaitForIt) {
+  start_cluster({.cluster = {.node_count = 3}});
+  set_all_conditions({.extra_load_cost = 5 * kLoadTime});
   submit_creation("slow");
-  cluster->run_for(kLoadTime);
-  EXPECT_EQ(load_count, 1);
-  ASSERT_TRUE(wait_for_responses(kLoadTime + 200ms));
-  EXPECT_TRUE(responses[0].status.is_ok()) << responses[0].status.get_message();
+  cluster->run_for(100ms);
+  set_all_conditions({});
+  ASSERT_TRUE(wait_for_responses(5 * kLoadTime + 200ms));
   EXPECT_EQ(get_summary("slow").standbys.size(), 2U);
+  EXPECT_EQ(load_count, 3);
 }
 
 TEST_F(GameLoadTest, ChangeToInputFramesLoadsNoFurtherGame) {
@@ -158,7 +167,6 @@ TEST_F(GameLoadTest, BurstOnAFreshClusterWaitsForTheFirstLoads) {
   for (int index = 0; index < 12; ++index) {
     submit_creation(fmt::format("m{}", index), index % 3);
   }
-  // The first primaries load, then their standbys, then the other primaries, and then theirs.
   ASSERT_TRUE(wait_for_responses(4 * kLoadTime + 2s));
   for (const ControlResponse& response : responses) {
     EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
@@ -190,9 +198,9 @@ TEST_F(GameLoadTest, BurstOfAKnownLevelTakesFourLoadTimes) {
   }
 }
 
-class CreationTimeKnownIssueTest : public GameLoadTest {
+class CreationTimeTest : public GameLoadTest {
  protected:
-  void expect_known_late_burst(int load_time_count) {
+  void expect_burst_within(int load_time_count) {
     set_all_conditions({.extra_load_cost = kLoadTime});
     for (int index = 0; index < 12; ++index) {
       submit_creation(fmt::format("m{}", index), index % 3);
@@ -201,19 +209,19 @@ class CreationTimeKnownIssueTest : public GameLoadTest {
     for (const ControlResponse& response : responses) {
       EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
     }
-    expect_known_failure([&] { EXPECT_TRUE(is_answered); });
+    EXPECT_TRUE(is_answered);
   }
 };
 
-TEST_F(CreationTimeKnownIssueTest, BurstOnAFreshClusterTakesThreeLoadTimes) {
+TEST_F(CreationTimeTest, BurstOnAFreshClusterTakesThreeLoadTimes) {
   start_cluster({.cluster = {.node_count = 3}});
-  expect_known_late_burst(3);
+  expect_burst_within(3);
 }
 
-TEST_F(CreationTimeKnownIssueTest, BurstOfAKnownLevelTakesTwoLoadTimes) {
+TEST_F(CreationTimeTest, BurstOfAKnownLevelTakesTwoLoadTimes) {
   start_cluster({.cluster = {.node_count = 3}});
   load_level_on_every_node();
-  expect_known_late_burst(2);
+  expect_burst_within(2);
 }
 
 TEST_F(GameLoadTest, CreationSurvivesTheLossOfEachLoadingNode) {
@@ -232,7 +240,7 @@ TEST_F(GameLoadTest, CreationSurvivesTheLossOfEachLoadingNode) {
 
 TEST_F(GameLoadTest, CreationOfANewLevelSurvivesTheLossOfEachLoadingNode) {
   // The first kill is during the primary's load, and the second during the standbys'.
-  for (const Duration kill_delay : {kLoadTime / 2, kLoadTime * 3 / 2}) {
+  for (const Duration kill_delay : {kLoadTime / 2, kLoadTime + 100ms}) {
     for (int victim = 1; victim < 5; ++victim) {
       SCOPED_TRACE(fmt::format("node {} after {} ms", victim, to_milliseconds(kill_delay)));
       start_cluster({.cluster = {.node_count = 5}});

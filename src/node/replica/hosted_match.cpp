@@ -64,6 +64,7 @@ void HostedMatch::load_match() {
   if (is_closed()) {
     return;
   }
+  replica_.record_game_load_start(worker_.get_now());
   loader_.start_match([this](Result<LoadedMatch> loaded, std::unique_ptr<GameInstance> game) {
     if (loaded.is_ok()) {
       start_active_stage(std::move(*loaded), std::move(game));
