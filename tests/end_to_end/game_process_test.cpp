@@ -123,6 +123,26 @@ TEST_F(GameProcessTest, StoppedGameKeepsItsClientsBeyondTheirTimeout) {
   EXPECT_EQ(call_api<MatchStatus>(0, GetMatchRequest{"m"}).summary.term, 1U);
 }
 
+TEST_F(GameProcessTest, LevelLoadsOnAThreadAndIsSetAfterAFailover) {
+  start_cluster({.node_count = 3});
+  const std::size_t primary = get_node_index(create_match(0, "changes-level").primary);
+  const TestPlayer player(issue_token(0, "changes-level", "player"));
+  int command_count = 0;
+  const auto send_command = [&](const std::string& command) {
+    const SendCommandRequest request{"changes-level", command, std::to_string(++command_count)};
+    return call_api<AppliedTick>((primary + 1) % 3, request).reply;
+  };
+  send_command(get_path("level").string());
+  EXPECT_TRUE(player.wait_for_progress());
+  EXPECT_EQ(send_command("get"), "first");
+
+  write_file("level", "");
+  EXPECT_TRUE(wait_until([&] { return send_command("get") == "changed"; }));
+  cluster->signal_node(primary, SIGKILL);
+  EXPECT_TRUE(player.wait_for_progress());
+  EXPECT_EQ(send_command("get"), "changed");
+}
+
 TEST_F(GameProcessTest, GameEndsWithItsMatchAndIgnoresTheSignalsOfAServiceManager) {
   start_cluster({.node_count = 3});
   const std::size_t primary = get_node_index(create_match(0, "m").primary);

@@ -59,6 +59,35 @@ func _initialize():
                              exits_with(0, "corrections: 0")));
 }
 
+TEST_F(GodotTest, ScriptChangesTheLevelAndControlsAnAiPlayer) {
+  write_file("server.gd", R"(extends "res://addons/tickwire/server.gd"
+var state = {level = "", outcome = "", input = 0}
+func _handle_backend_command(command):
+	if command == "change":
+		request_level("harbour")
+	return "%s %s %d" % [state.level, state.outcome, state.input]
+func _set_level(_level_id, level_name):
+	state.level = level_name
+func _handle_level_outcome(level_name, error):
+	state.outcome = level_name + ":" + error
+func _apply_input(input):
+	state.input = input.values[0]
+func _step():
+	set_ai_player_count(1)
+	if is_ai_player(0):
+		var values = []
+		for _index in schema.input_field_count:
+			values.append(1)
+		set_ai_input(0, values)
+)");
+  start_game_cluster(get_path("shooter.toml"));
+  start_match();
+  send_command("change");
+  std::string state;
+  EXPECT_TRUE(wait_until([&] { return (state = send_command("get")) == "harbour harbour: 1"; }))
+      << state;
+}
+
 TEST_F(GodotTest, MisuseAndScriptErrorsArePrintedAndLeaveTheMatchRunning) {
   write_file("server.gd", R"(extends "res://addons/tickwire/server.gd"
 var count = 0

@@ -113,6 +113,32 @@ class LoopingStepGame : public tickwire::test::TestGame {
   }
 };
 
+// A backend command that is an absolute path requests that level. Each reply says whether the game
+// has it.
+class LevelGame : public tickwire::test::TestGame {
+ public:
+  using TestGame::TestGame;
+
+  // The level's name is a file, and its load lasts until that exists.
+  static tickwire::Result<std::unique_ptr<tickwire::Level>> load_level(const std::string& name) {
+    while (access(name.c_str(), F_OK) != 0) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+    return std::make_unique<tickwire::Level>();
+  }
+
+  void handle_backend_command(tickwire::TickContext& context, std::string_view command) override {
+    if (command.starts_with('/')) {
+      context.request_level(command);
+    }
+    context.set_command_reply(level_ ? "changed" : "first");
+  }
+  void set_level(std::unique_ptr<tickwire::Level> level) override { level_ = std::move(level); }
+
+ private:
+  std::unique_ptr<tickwire::Level> level_;
+};
+
 // A sanitizer would report a segmentation fault in the log, which the tests require to be JSON.
 class UnrestorableGame : public tickwire::test::TestGame {
  public:
@@ -162,6 +188,10 @@ int main(int argc, char** argv) {
     }
     if (info.match_id == "loops-in-step") {
       return tickwire::MatchSetup{.game = std::make_unique<LoopingStepGame>(info)};
+    }
+    if (info.match_id == "changes-level") {
+      return tickwire::MatchSetup{.game = std::make_unique<LevelGame>(info),
+                                  .load_level = LevelGame::load_level};
     }
     if (info.match_id == "slow-load") {
       std::this_thread::sleep_for(std::chrono::seconds(7));  // Longer than any request's timeout.
