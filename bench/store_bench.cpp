@@ -8,9 +8,9 @@
 
 #include "common/histogram.h"
 #include "local_cluster/local_postgres.h"
-#include "local_cluster/temporary_directory.h"
 #include "match/event_log.h"
 #include "runtime/sql/store_client.h"
+#include "runtime/system/temporary_directory.h"
 
 namespace tickwire {
 namespace {

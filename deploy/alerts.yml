@@ -147,3 +147,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The fleet has less than 10% spare capacity.
+      - alert: TickwireReplayUploadLagging
+        expr: tickwire_replay_upload_lag_seconds > 300
+        labels: {severity: warning}
+        annotations:
+          summary: Logs of matches have awaited their upload for over five minutes.
+      - alert: TickwireReplayDataLost
+        expr: increase(tickwire_replay_losses_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A part of the journal was deleted or damaged before its upload.

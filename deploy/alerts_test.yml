@@ -213,3 +213,19 @@ tests:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 12m
         exp_samples: [{labels: '{instance="failing"}', value: 1}]
+  - interval: 30s
+    input_series:
+      - {series: 'tickwire_replay_upload_lag_seconds{instance="healthy"}', values: 4x20}
+      - {series: 'tickwire_replay_upload_lag_seconds{instance="failing"}', values: 0+30x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TickwireReplayUploadLagging",alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{instance="failing"}', value: 1}]
+  - interval: 30s
+    input_series:
+      - {series: 'tickwire_replay_losses_total{instance="healthy"}', values: 3x20}
+      - {series: 'tickwire_replay_losses_total{instance="failing"}', values: 0x12 1x8}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TickwireReplayDataLost",alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{instance="failing"}', value: 1}]

@@ -26,5 +26,5 @@ check_layers() {
 
 check_layers node capacity services sessions directory placement voting outbox replica worker \
   requests control_plane
-check_layers runtime system network disk game http sql process
+check_layers runtime system network disk game http replays sql process
 exit "$exit_status"

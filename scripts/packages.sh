@@ -50,3 +50,23 @@ install_packages() {
   "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive \
     apt-get install -y -qq --no-install-recommends "${missing[@]}"
 }
+
+# Programs for the tests that Debian lacks, as PROGRAM:PACKAGE of conda-forge.
+CONDA_PROGRAMS=(minio:minio-server helm:kubernetes-helm)
+
+# Installs those in build/tools/bin, where the tests look for them, unless all are there.
+install_conda_programs() {
+  local entry prefix=$PWD/build/tools is_complete=true
+  for entry in "${CONDA_PROGRAMS[@]}"; do
+    [[ -x $prefix/bin/${entry%:*} ]] || is_complete=false
+  done
+  ! $is_complete || return 0
+  if ! command -v micromamba >/dev/null; then
+    echo "micromamba is required to install ${CONDA_PROGRAMS[*]#*:}; or put the programs" \
+      "${CONDA_PROGRAMS[*]%:*} in $prefix/bin" >&2
+    return 1
+  fi
+  echo "Installing: ${CONDA_PROGRAMS[*]#*:}"
+  rm -rf "$prefix"
+  micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge "${CONDA_PROGRAMS[@]#*:}"
+}

@@ -52,6 +52,7 @@ wait_for_spare_cores() { (($(nproc) >= 24)) || wait_for_jobs; }
 
 mkdir -p build/logs
 install_packages "${BUILD_PACKAGES[@]}" "${TEST_PACKAGES[@]}"
+install_conda_programs
 trap stop_background_jobs EXIT
 
 # A few simulations take minutes on one core each, so they overlap the later builds and the lint.

@@ -194,6 +194,19 @@ void add_journal_commands(CommandLine& command_line) {
   add_directory_options(list, *arguments);
   list.footer("Exit status: 0 all data is intact, 1 some is corrupt, 2 bad input.");
 
+  const auto node_options = std::make_shared<NodeOptions>();
+  const auto output_directory = std::make_shared<std::filesystem::path>();
+  CLI::App& download = command_line.add_command(
+      command_line.get_group("journal", "Inspect the journals of nodes"), "download",
+      "Copy a match's logs from object storage into a journal directory",
+      [arguments, node_options, output_directory] {
+        return report_status(download_logs(*node_options, arguments->match_id, *output_directory));
+      });
+  download.add_option("match_id", arguments->match_id, "As `match list` prints it")->required();
+  download.add_option("output_directory", *output_directory, "A new or empty directory")
+      ->required();
+  node_options->add_replay_options(download);
+
   const auto incarnation = std::make_shared<std::string>();
   CLI::App& export_command = command_line.add_command(
       command_line.get_group("match", "Create, control and read matches"), "export",

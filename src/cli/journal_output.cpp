@@ -4,7 +4,9 @@
 
 #include "cli/response_text.h"
 #include "match/fault_injection.h"
+#include "runtime/disk/disk_file_system.h"
 #include "runtime/http/api_fields.h"
+#include "runtime/replays/replay_download.h"
 
 namespace tickwire {
 namespace {
@@ -30,6 +32,22 @@ void add_directory_options(CLI::App& command, JournalArguments& arguments) {
 void add_match_options(CLI::App& command, JournalArguments& arguments) {
   command.add_option("match_id", arguments.match_id, "As `journal list` prints it")->required();
   add_directory_options(command, arguments);
+}
+
+Status download_logs(const NodeOptions& options, const std::string& match_id,
+                     const std::filesystem::path& directory) {
+  const Result<ObjectStoreOptions> store_options = options.load_replay_options();
+  TICKWIRE_RETURN_IF_ERROR(store_options);
+  if (store_options->bucket_url.empty()) {
+    return {StatusCode::kInvalidArgument,
+            "replay.bucket_url is required to read a match that is in no local directory; pass "
+            "--replay-bucket-url URL or --config FILE"};
+  }
+  const Result<std::unique_ptr<ObjectStore>> store = ObjectStore::open(*store_options);
+  TICKWIRE_RETURN_IF_ERROR(store);
+  TICKWIRE_RETURN_IF_ERROR(create_directory_tree(directory));
+  DiskFileSystem files(directory);
+  return download_match(**store, match_id, files);
 }
 
 Json format_event_json(const Schema* schema, const ReplayEvent& event) {

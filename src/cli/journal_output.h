@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/command_line.h"
+#include "cli/node_options.h"
 #include "runtime/http/json_mapping.h"
 #include "tickwire/replay.h"
 
@@ -21,6 +21,10 @@ struct JournalArguments {
 void add_directory_options(CLI::App& command, JournalArguments& arguments);
 // MATCH_ID, and then the same.
 void add_match_options(CLI::App& command, JournalArguments& arguments);
+
+// Writes the match's logs from the bucket that `options` names as a journal into `directory`.
+Status download_logs(const NodeOptions& options, const std::string& match_id,
+                     const std::filesystem::path& directory);
 
 // Returns the fields of the HTTP API's event, and the type's name. `schema` is null if the match
 // was played by another build.

@@ -16,6 +16,12 @@ class NodeOptions {
   void add_store_options(CLI::App& command) { add_settings(command, "store."); }
   [[nodiscard]] Result<StoreOptions> load_store_options() const;
 
+  // The same for the settings replay.*.
+  void add_replay_options(CLI::App& command) { add_settings(command, "replay."); }
+  [[nodiscard]] Result<ObjectStoreOptions> load_replay_options() const {
+    return tickwire::load_replay_options(config_file_, flag_values_);
+  }
+
  private:
   void add_settings(CLI::App& command, std::string_view key_prefix);
 

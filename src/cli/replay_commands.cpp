@@ -9,6 +9,7 @@
 #include "common/overloaded.h"
 #include "match/field_value.h"
 #include "runtime/system/system.h"
+#include "runtime/system/temporary_directory.h"
 #include "runtime/system/text_encoding.h"
 
 namespace tickwire {
@@ -16,6 +17,7 @@ namespace {
 
 struct ReplayArguments {
   JournalArguments journal;
+  NodeOptions node_options;
   std::optional<Tick> tick;
   std::optional<EventSequence> event;
   std::vector<std::string> type_names;
@@ -171,8 +173,22 @@ Status run_replay(const GameDefinition& game, const ReplayArguments& arguments) 
       (!arguments.viewer_id.empty() || !arguments.type_names.empty())) {
     return {StatusCode::kInvalidArgument, "--viewer and --type require --tick or --event"};
   }
-  Result<Replay> replay =
-      Replay::open(game, arguments.journal.directories, arguments.journal.match_id);
+  const Result<ObjectStoreOptions> store_options = arguments.node_options.load_replay_options();
+  TICKWIRE_RETURN_IF_ERROR(store_options);
+  std::vector<std::filesystem::path> directories = arguments.journal.directories;
+  std::unique_ptr<TemporaryDirectory> download_directory;
+  if (directories.empty() || !store_options->bucket_url.empty()) {
+    Result<std::unique_ptr<TemporaryDirectory>> directory = TemporaryDirectory::create();
+    TICKWIRE_RETURN_IF_ERROR(directory);
+    download_directory = std::move(*directory);
+    const Status status = download_logs(arguments.node_options, arguments.journal.match_id,
+                                        download_directory->get_path());
+    if (!status.is_ok() && (directories.empty() || status.get_code() != StatusCode::kNotFound)) {
+      return status;
+    }
+    directories.push_back(download_directory->get_path());
+  }
+  Result<Replay> replay = Replay::open(game, directories, arguments.journal.match_id);
   TICKWIRE_RETURN_IF_ERROR(replay);
   const ReplayInfo& info = replay->get_info();
   Status integrity = report_corruptions(info.corruptions);
@@ -207,6 +223,7 @@ Status run_replay(const GameDefinition& game, const ReplayArguments& arguments) 
                 {"corruptions", info.corruptions},
                 {"missing_ticks", missing_ticks},
                 {"tick", tick},
+                {"is_over", replay->get_result().has_value()},
                 {"state_hash", state_hash}};
     output.update(*description);
     fmt::print("{}\n", format_json(output));
@@ -215,6 +232,9 @@ Status run_replay(const GameDefinition& game, const ReplayArguments& arguments) 
                info.last_tick, info.saved_tick);
     fmt::print("{} ticks verified; tick {} has the state hash {}\n", *verified_count, tick,
                state_hash);
+    if (replay->is_at_end() && !replay->get_result()) {
+      fmt::print("the match was not over at this tick; the logs have no later one\n");
+    }
     print_tick(*replay, *description);
   }
   return integrity;
@@ -230,6 +250,8 @@ void add_replay_commands(CommandLine& command_line) {
       "Simulate a match again from its journals, verify each tick's hash, and show one tick",
       [&game, arguments] { return report_status(run_replay(game, *arguments)); });
   add_match_options(command, arguments->journal);
+  command.get_option("directory")->required(false);
+  arguments->node_options.add_replay_options(command);
   CLI::Option* const tick =
       command
           .add_option("--tick", arguments->tick,
@@ -256,6 +278,8 @@ void add_replay_commands(CommandLine& command_line) {
       ->excludes("--event")
       ->excludes("--type");
   command.footer(
+      "With replay.bucket_url, it also reads the match from object storage, and needs no "
+      "directory.\n"
       "To explain a hit, find its event with `match export`, show it with --event, and then show\n"
       "the ticks of the shooter's view_time with --tick and --viewer.\n"
       "Exit status: 0 every hash matched, 1 one differed or data is corrupt, 2 bad input.\n"

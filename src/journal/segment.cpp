@@ -153,10 +153,11 @@ std::size_t find_written_size(ByteSpan bytes) {
   return size;
 }
 
-SegmentContent parse_segment(ByteSpan bytes, std::uint64_t salt, std::uint64_t synced_size) {
+SegmentContent parse_segment(ByteSpan bytes, std::uint64_t salt, std::uint64_t synced_size,
+                             std::uint64_t start_offset) {
   SegmentContent content;
   std::vector<std::uint64_t> invalid_offsets;
-  std::uint64_t valid_end = kSegmentHeaderBytes;
+  std::uint64_t valid_end = start_offset;
   const std::uint64_t written_size = find_written_size(bytes);
   for (std::uint64_t offset = valid_end; offset < written_size;) {
     const std::optional<RecordHeader> header = parse_record_header(bytes, salt, offset);

@@ -74,8 +74,10 @@ Status read_segment_bytes(const FileSystem& files, SegmentIndex index, Bytes& ou
 // Returns the size without trailing zeros. A file system may pad or preallocate a segment.
 [[nodiscard]] std::size_t find_written_size(ByteSpan bytes);
 
-// `synced_size` is what a later segment's header says about this one, or 0.
+// `synced_size` is what a later segment's header says about this one, or 0. The bytes before
+// `start_offset`, which must be that of a record, are ignored.
 [[nodiscard]] SegmentContent parse_segment(ByteSpan bytes, std::uint64_t salt,
-                                           std::uint64_t synced_size);
+                                           std::uint64_t synced_size,
+                                           std::uint64_t start_offset = kSegmentHeaderBytes);
 
 }  // namespace tickwire

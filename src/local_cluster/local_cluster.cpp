@@ -8,9 +8,9 @@
 #include "local_cluster/local_certificates.h"
 #include "local_cluster/local_postgres.h"
 #include "local_cluster/report_file_reader.h"
-#include "local_cluster/temporary_directory.h"
 #include "runtime/http/api_codec.h"
 #include "runtime/process/node_config.h"
+#include "runtime/system/temporary_directory.h"
 
 namespace tickwire {
 namespace {

@@ -9,7 +9,7 @@
 #include "arena/game.h"
 #include "local_cluster/child_process.h"
 #include "local_cluster/local_cluster.h"
-#include "local_cluster/temporary_directory.h"
+#include "runtime/system/temporary_directory.h"
 #include "scenario/check/history_check.h"
 #include "scenario/runner/external_runner.h"
 #include "scenario/runner/process_runner.h"

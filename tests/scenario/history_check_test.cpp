@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "local_cluster/temporary_directory.h"
+#include "runtime/system/temporary_directory.h"
 
 namespace tickwire {
 namespace {

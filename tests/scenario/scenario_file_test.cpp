@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "local_cluster/temporary_directory.h"
 #include "runtime/system/system.h"
+#include "runtime/system/temporary_directory.h"
 #include "scenario/scenario.h"
 
 namespace tickwire {

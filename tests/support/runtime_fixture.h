@@ -5,8 +5,8 @@
 
 #include <thread>
 
-#include "local_cluster/temporary_directory.h"
 #include "runtime/system/system.h"
+#include "runtime/system/temporary_directory.h"
 
 namespace tickwire::test {
 

@@ -89,8 +89,9 @@ Status JournalThread::commit_records(JournalGuard::Scope scope) {
       queue.worker_wakeup_.notify();
     }
   }
+  const std::deque<SegmentFile>& segments = writer_->get_segments();
   observer_({is_durable ? status : health, latency, health, writer_->get_disk_bytes(),
-             guard_.get_restored_count()});
+             guard_.get_restored_count(), segments.empty() ? SegmentFile() : segments.back()});
   return status;
 }
 

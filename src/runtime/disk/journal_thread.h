@@ -51,6 +51,7 @@ struct JournalCommit {
   Status health;
   std::uint64_t disk_bytes = 0;
   std::uint64_t restored_segment_count = 0;  // Since the start.
+  SegmentFile durable_end;                   // The last segment and its synced size, or zeros.
 };
 
 class JournalThread {

@@ -191,11 +191,22 @@ void HttpClient::start_transfer(HttpCall call, Callback callback,
   auto transfer = std::make_unique<Transfer>(Transfer{std::move(call), std::move(callback)});
   CURL* const handle = transfer->handle.get();
   HttpCall& request = transfer->call;
-  if (request.method != "GET") {
+  if (request.signer) {
+    curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, request.signer->scope.c_str());
+    curl_easy_setopt(handle, CURLOPT_USERNAME, request.signer->access_key_id.c_str());
+    curl_easy_setopt(handle, CURLOPT_PASSWORD, request.signer->secret_access_key.c_str());
+  }
+  if (request.method == "HEAD") {
+    curl_easy_setopt(handle, CURLOPT_NOBODY, 1L);
+  } else if (request.method != "GET") {
     curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
     curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.data());
     curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE, static_cast<long>(request.body.size()));
-    request.headers.insert(request.headers.end(), {"Content-Type: application/json", "Expect:"});
+    request.headers.push_back("Content-Type: " + request.content_type);
+    // libcurl 7.88 would sign this header, although it does not send it.
+    if (!request.signer) {
+      request.headers.emplace_back("Expect:");
+    }
   }
   for (const std::string& header : request.headers) {
     transfer->headers.reset(curl_slist_append(transfer->headers.release(), header.c_str()));

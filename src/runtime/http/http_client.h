@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -23,12 +24,21 @@ struct TlsClientOptions {
   std::string key_file;
 };
 
+// Signs a request with AWS Signature Version 4.
+struct AwsSigner {
+  std::string scope;  // A value for CURLOPT_AWS_SIGV4.
+  std::string access_key_id;
+  std::string secret_access_key;
+};
+
 struct HttpCall {
   std::string method = "GET";
   std::string url;
-  std::string body;  // JSON.
+  std::string body;
   std::vector<std::string> headers;
   Duration timeout = 5s;
+  std::string content_type = "application/json";
+  std::optional<AwsSigner> signer;
 };
 
 struct HttpReply {

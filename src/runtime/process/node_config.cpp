@@ -205,6 +205,14 @@ Result<StoreOptions> load_store_options(const std::filesystem::path& config_file
   return config->store;
 }
 
+Result<ObjectStoreOptions> load_replay_options(
+    const std::filesystem::path& config_file,
+    const std::map<std::string, std::string>& flag_values) {
+  const Result<NodeConfig> config = apply_settings(config_file, flag_values);
+  TICKWIRE_RETURN_IF_ERROR(config);
+  return config->replay;
+}
+
 Result<NodeConfig> load_node_config(const std::filesystem::path& config_file,
                                     const std::map<std::string, std::string>& flag_values) {
   Result<NodeConfig> applied_config = apply_settings(config_file, flag_values);

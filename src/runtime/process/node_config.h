@@ -8,6 +8,7 @@
 #include <string>
 
 #include "journal/journal_writer.h"
+#include "runtime/replays/object_store_options.h"
 #include "runtime/sql/store_client.h"
 #include "runtime/system/fault_injector.h"
 #include "tickwire/address.h"
@@ -50,6 +51,7 @@ struct NodeConfig {
   bool allows_plaintext_api = false;
   StoreOptions store;
   JournalOptions journal;
+  ObjectStoreOptions replay;
   // For tests. Only flags set these.
   bool enables_fault_injection = false;
   std::shared_ptr<const FaultInjector> fault_injector;
@@ -86,6 +88,11 @@ Result<NodeConfig> load_node_config(const std::filesystem::path& config_file,
 // The same, but requires only the settings store.*.
 Result<StoreOptions> load_store_options(const std::filesystem::path& config_file,
                                         const std::map<std::string, std::string>& flag_values);
+
+// The same for the settings replay.*, which it does not require.
+Result<ObjectStoreOptions> load_replay_options(
+    const std::filesystem::path& config_file,
+    const std::map<std::string, std::string>& flag_values);
 
 inline std::filesystem::path get_journal_directory(const std::filesystem::path& data_directory) {
   return data_directory / "journal";

@@ -42,6 +42,7 @@ NodeMetrics::NodeMetrics(const std::string& game, const std::string& build)
   }
   get_store_counter(true);
   get_store_counter(false);
+  record_replay_uploads({});
 }
 
 void NodeMetrics::record_event(NodeEventKind kind) { get_event_counter(kind).Increment(); }
@@ -135,6 +136,18 @@ void NodeMetrics::record_journal_commit(const JournalCommit& commit) {
   }
   set_total(restored_segments_, commit.restored_segment_count);
   set_value(journal_size_, commit.disk_bytes);
+}
+
+void NodeMetrics::record_replay_uploads(const ReplayUploadReport& report) {
+  set_value(get_gauge("tickwire_replay_pending_objects", "Parts of logs that await their upload"),
+            report.pending_object_count);
+  set_value(get_gauge("tickwire_replay_upload_lag_seconds", "Age of the oldest such part"),
+            to_seconds(report.oldest_pending_age));
+  set_total(get_counter("tickwire_replay_uploaded_bytes_total", "Bytes sent to replay.bucket_url"),
+            report.uploaded_byte_count);
+  get_counter("tickwire_replay_losses_total",
+              "Parts of the journal that were deleted or damaged before their upload")
+      .Increment(static_cast<double>(report.losses.size()));
 }
 
 void NodeMetrics::record_store_request(const Status& status, Duration latency) {

@@ -8,6 +8,7 @@
 #include "runtime/disk/journal_thread.h"
 #include "runtime/network/websocket_gateway.h"
 #include "runtime/process/worker_report.h"
+#include "runtime/replays/replay_uploader.h"
 #include "runtime/system/system.h"
 
 namespace tickwire {
@@ -20,6 +21,7 @@ class NodeMetrics {
   void record_worker_report(std::size_t worker_index, const WorkerReport& report);
   void record_event(NodeEventKind kind);
   void record_journal_commit(const JournalCommit& commit);
+  void record_replay_uploads(const ReplayUploadReport& report);
   void record_store_request(const Status& status, Duration latency);
   void record_api_request(const std::string& route, int status_code, Duration latency);
   struct Health {

@@ -53,7 +53,8 @@ Status NodeMonitor::open_report_file(const std::string& path) {
   return report_file_.is_open() ? Status() : make_system_error("cannot open " + path);
 }
 
-void NodeMonitor::handle_worker_reports(std::size_t worker_index, ByteSpan reports) {
+std::vector<NodeEvent> NodeMonitor::handle_worker_reports(std::size_t worker_index,
+                                                          ByteSpan reports) {
   if (report_file_.is_open()) {
     if (const Status status = write_all(report_file_, reports, "the report file");
         !status.is_ok()) {
@@ -61,10 +62,12 @@ void NodeMonitor::handle_worker_reports(std::size_t worker_index, ByteSpan repor
       report_file_ = {};
     }
   }
+  std::vector<NodeEvent> events;
   for (WorkerReport& report : read_worker_reports(reports)) {
     for (const NodeEvent& event : report.events) {
       log_event(report.is_control_plane ? std::nullopt : std::optional(worker_index), event);
       metrics_.record_event(event.kind);
+      events.push_back(event);
     }
     if (report.is_control_plane) {
       continue;
@@ -73,6 +76,7 @@ void NodeMonitor::handle_worker_reports(std::size_t worker_index, ByteSpan repor
     const std::scoped_lock lock(mutex_);
     latest_reports_.at(worker_index) = std::move(report);
   }
+  return events;
 }
 
 void NodeMonitor::log_event(std::optional<std::size_t> worker_index, const NodeEvent& event) const {
@@ -123,6 +127,23 @@ Status NodeMonitor::check_journal_health(TimePoint now) const {
              ? Status()
              : make_error(StatusCode::kUnavailable, "the journal is unhealthy: {}",
                           journal_health_.get_message());
+}
+
+void NodeMonitor::handle_replay_uploads(const ReplayUploadReport& report) {
+  metrics_.record_replay_uploads(report);
+  for (const std::string& loss : report.losses) {
+    logger_.log(LogLevel::kError, "replay_data_lost", {{"detail", loss}});
+  }
+  const bool has_failed = !report.status.is_ok();
+  if (std::exchange(has_replay_upload_failed_, has_failed) == has_failed) {
+    return;
+  }
+  if (has_failed) {
+    logger_.log(LogLevel::kWarning, "replay_upload_failed",
+                {{"detail", report.status.get_message()}});
+  } else {
+    logger_.log(LogLevel::kInfo, "replay_upload_recovered");
+  }
 }
 
 void NodeMonitor::handle_store_request(const Status& status, Duration latency) {

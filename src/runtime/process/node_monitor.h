@@ -15,10 +15,11 @@ class NodeMonitor {
   Status open_report_file(const std::string& path);
 
   // `reports` comes from ServiceThread::take_reports. The control plane's index is the worker
-  // count.
-  void handle_worker_reports(std::size_t worker_index, ByteSpan reports);
-  // These two log only the changes between success and failure.
+  // count. Returns the reports' events.
+  std::vector<NodeEvent> handle_worker_reports(std::size_t worker_index, ByteSpan reports);
+  // These three log only the changes between success and failure.
   void handle_journal_commit(const JournalCommit& commit);
+  void handle_replay_uploads(const ReplayUploadReport& report);
   void handle_store_request(const Status& status, Duration latency);  // Thread-safe.
 
   // Thread-safe. An error while the journal is unhealthy, or has finished no commit for 5 s.
@@ -47,6 +48,7 @@ class NodeMonitor {
   NodeMetrics metrics_;
   FileDescriptor report_file_;
   std::uint64_t restored_segment_count_ = 0;
+  bool has_replay_upload_failed_ = false;
   TimePoint stall_deadline_ = kNever;
   Status stall_error_;
   mutable std::mutex mutex_;

@@ -22,6 +22,7 @@ constexpr std::chrono::seconds kShutdownTimeout = 10s;
 constexpr std::chrono::seconds kStalledShutdownTimeout = 1s;  // For the log's last lines.
 constexpr std::chrono::seconds kLogFlushTimeout = 3s;
 constexpr Duration kBackgroundTaskExitTimeout = 500ms;
+constexpr Duration kReplayPollInterval = 50ms;
 
 enum class NodeMode : std::uint8_t { kServing, kCordoned, kDraining };
 
@@ -58,6 +59,8 @@ class NodeProcess {
 
   Status start();
   Status supervise();
+  // Call it after `supervise`. Returns kUnavailable if the bucket may lack a log of this node.
+  Status finish_replay_uploads();
   [[nodiscard]] const Logger& get_logger() const { return monitor_.get_logger(); }
   [[nodiscard]] bool has_stalled() const { return !monitor_.get_stall_error().is_ok(); }
 
@@ -66,6 +69,7 @@ class NodeProcess {
   void set_keys(NodeKeys keys);
   Status start_fault_injection();
   Status start_journal();
+  Status start_replay_uploader(SegmentIndex last_earlier_index);
   Status start_store();
   Status start_api();
   void add_node_routes();
@@ -97,12 +101,15 @@ class NodeProcess {
   std::atomic<NodeMode> mode_ = NodeMode::kServing;
   // Until then, a load balancer that has seen /readyz succeed may still send requests.
   std::atomic<TimePoint> min_stop_time_ = TimePoint();
+  TimePoint drain_deadline_ = kNever;
+  bool is_interrupted_ = false;  // By SIGINT.
 
   std::unique_ptr<JournalGuard> journal_guard_;
   mutable std::mutex keyring_mutex_;  // The HTTP server's thread reads `keyring_`.
   std::shared_ptr<const Keyring> keyring_;
   ApiCredentials credentials_;
   std::unique_ptr<DiskFileSystem> journal_files_;
+  std::unique_ptr<ReplayUploader> replay_uploader_;  // Null without replay.bucket_url.
   std::unique_ptr<JournalThread> journal_;
   std::map<ReplicaId, Bytes> recovered_voter_entries_;  // Until the threads start.
   NodeThreads threads_;
@@ -183,9 +190,27 @@ Status NodeProcess::start_journal() {
   recovered_voter_entries_ = (*writer)->get_voter_entries();
   archive_ = std::make_unique<ArchiveThread>(
       ArchiveStore(*journal_files_, (*writer)->get_recovery_range()));
+  TICKWIRE_RETURN_IF_ERROR(start_replay_uploader((*writer)->get_recovery_range().last));
   journal_ = std::make_unique<JournalThread>(
       std::move(*writer), *journal_guard_, config_.thread_count,
-      [this](const JournalCommit& commit) { monitor_.handle_journal_commit(commit); });
+      [this](const JournalCommit& commit) {
+        monitor_.handle_journal_commit(commit);
+        if (replay_uploader_) {
+          replay_uploader_->handle_journal_commit(commit.durable_end);
+        }
+      });
+  return {};
+}
+
+Status NodeProcess::start_replay_uploader(SegmentIndex last_earlier_index) {
+  if (config_.replay.bucket_url.empty()) {
+    return {};
+  }
+  Result<std::unique_ptr<ObjectStore>> store = ObjectStore::open(config_.replay);
+  TICKWIRE_RETURN_IF_ERROR(store);
+  replay_uploader_ = std::make_unique<ReplayUploader>(
+      std::move(*store), *journal_files_, last_earlier_index,
+      std::bind_front(&NodeMonitor::handle_replay_uploads, &monitor_));
   return {};
 }
 
@@ -325,7 +350,6 @@ Status NodeProcess::reload_secrets() {
 
 Status NodeProcess::supervise() {
   const Logger& logger = monitor_.get_logger();
-  TimePoint drain_deadline = kNever;
   while (!get_control_state().is_stopped) {
     const std::optional<int> signal_number =
         signals_.wait_for_signal(kWorkerReportInterval, &wakeup_);
@@ -335,6 +359,7 @@ Status NodeProcess::supervise() {
     }
     // A standalone node has no other node to drain to.
     if (signal_number == SIGINT || (signal_number == SIGTERM && config_.is_standalone)) {
+      is_interrupted_ = signal_number == SIGINT;
       logger.log(LogLevel::kInfo, "node_stopped");
       return monitor_.get_stall_error();
     }
@@ -358,10 +383,10 @@ Status NodeProcess::supervise() {
     // A cordoned node whose matches are over has the same time for its uploads.
     if (mode_ == NodeMode::kDraining ||
         std::ranges::all_of(threads_.get_workers(), &WorkerThread::is_drained)) {
-      drain_deadline = std::min(drain_deadline, now + config_.drain_timeout);
+      drain_deadline_ = std::min(drain_deadline_, now + config_.drain_timeout);
     }
     const ControlPlaneStats stats = get_control_state().stats;
-    if (has_drain_timed_out(stats, drain_deadline, now)) {
+    if (has_drain_timed_out(stats, drain_deadline_, now)) {
       if (const Status status = check_uploads(stats); !status.is_ok()) {
         logger.log(LogLevel::kError, "archive_error", {{"detail", status.get_message()}});
       }
@@ -376,13 +401,42 @@ Status NodeProcess::supervise() {
   return has_stalled() ? monitor_.get_stall_error() : check_uploads(get_control_state().stats);
 }
 
+// Like the uploads to the store, these continue after the drain's deadline while they progress.
+Status NodeProcess::finish_replay_uploads() {
+  // A failed node is restarted on its disk, and then uploads the rest.
+  if (!replay_uploader_ || is_interrupted_ || has_stalled() || !fork_server_.is_running()) {
+    return {};
+  }
+  replay_uploader_->request_flush("");
+  const TimePoint start_time = read_monotonic_clock();
+  const TimePoint deadline = std::min(drain_deadline_, start_time + config_.drain_timeout);
+  while (!replay_uploader_->is_flushed()) {
+    const TimePoint progress_time = std::max(start_time, replay_uploader_->get_progress_time());
+    if (signals_.wait_for_signal(kReplayPollInterval, &wakeup_) == SIGINT ||
+        read_monotonic_clock() > std::max(deadline, progress_time + kUploadProgressTimeout)) {
+      return {StatusCode::kUnavailable,
+              "replay.bucket_url may lack logs of this node; keep this node's disk, and start the "
+              "node again when the storage is available"};
+    }
+    collect_output();
+  }
+  return {};
+}
+
 void NodeProcess::collect_output() {
   for (const std::function<void()>& task : tasks_.take_all()) {
     task();
   }
   const auto workers = threads_.get_workers();
   for (std::size_t index = 0; index < workers.size(); ++index) {
-    monitor_.handle_worker_reports(index, workers[index]->take_reports());
+    for (const NodeEvent& event :
+         monitor_.handle_worker_reports(index, workers[index]->take_reports())) {
+      // A new standby lacks the earlier ticks, so these now have fewer copies than the match.
+      if (replay_uploader_ && (event.kind == NodeEventKind::kStandbyRemoved ||
+                               event.kind == NodeEventKind::kStandbySetComplete)) {
+        replay_uploader_->request_flush(event.match_id);
+      }
+    }
   }
   if (ControlThread* const control = threads_.find_control_thread()) {
     monitor_.handle_worker_reports(workers.size(), control->take_reports());
@@ -451,9 +505,12 @@ NodeOutcome run_node(NodeConfig config, const GameDefinition& game, const ForkSe
   if (Status status = node->start(); !status.is_ok()) {
     return {std::move(status)};
   }
-  const Status status = node->supervise();
-  if (!status.is_ok()) {
-    node->get_logger().log(LogLevel::kError, "node_failed", {{"detail", status.get_message()}});
+  Status status;
+  for (const auto step : {&NodeProcess::supervise, &NodeProcess::finish_replay_uploads}) {
+    if (Status error = std::invoke(step, *node); !error.is_ok()) {
+      node->get_logger().log(LogLevel::kError, "node_failed", {{"detail", error.get_message()}});
+      status = std::move(error);
+    }
   }
   const bool is_stop_incomplete =
       !status.is_ok() && !node->has_stalled() && fork_server.is_running();

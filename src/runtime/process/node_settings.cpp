@@ -222,6 +222,30 @@ std::vector<NodeSetting> make_store_settings() {
   };
 }
 
+std::vector<NodeSetting> make_replay_settings() {
+  constexpr auto kReplay = &NodeConfig::replay;
+  constexpr Parser kText{SettingType::kText, parse_text};
+  return {
+      make_setting("replay.bucket_url", "",
+                   "The S3-compatible bucket for the logs of matches: https://BUCKET.HOST or "
+                   "https://HOST/BUCKET (default: no upload)",
+                   kText, kReplay, &ObjectStoreOptions::bucket_url),
+      make_setting("replay.credentials_file", "",
+                   "Holds aws_access_key_id and aws_secret_access_key; read for each request",
+                   kPath, kReplay, &ObjectStoreOptions::credentials_file),
+      make_setting("replay.region", "us-east-1", "The region in the requests' signatures", kName,
+                   kReplay, &ObjectStoreOptions::region),
+      make_setting("replay.key_prefix", "replays", "The first components of each object's key",
+                   kText, kReplay, &ObjectStoreOptions::key_prefix),
+      make_setting("replay.ca_file", "",
+                   "PEM certificates that verify the storage (default: the system's)", kPath,
+                   kReplay, &ObjectStoreOptions::ca_file),
+      make_setting("replay.allow_plaintext", "false",
+                   "Allow http:// for a replay.bucket_url that is not a loopback address", kBoolean,
+                   kReplay, &ObjectStoreOptions::allows_plaintext),
+  };
+}
+
 }  // namespace
 
 std::string NodeSetting::get_flag() const {
@@ -235,6 +259,7 @@ std::span<const NodeSetting> get_node_settings() {
     std::vector<NodeSetting> all = make_general_settings();
     std::ranges::move(make_listener_settings(), std::back_inserter(all));
     std::ranges::move(make_store_settings(), std::back_inserter(all));
+    std::ranges::move(make_replay_settings(), std::back_inserter(all));
     return all;
   }();
   return settings;

@@ -1,4 +1,4 @@
-#include "local_cluster/temporary_directory.h"
+#include "runtime/system/temporary_directory.h"
 
 #include <cstdlib>
 
