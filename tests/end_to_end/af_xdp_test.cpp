@@ -132,6 +132,38 @@ TEST_F(AfXdpTest, EachChannelHasAQueueAndStillReceivesFromTheOthers) {
   expect_echo(*first, player, "10.88.0.1:7000", 100);
 }
 
+TEST_F(AfXdpTest, CountersExcludeTheUdpSocket) {
+  const auto channel = open_channel("10.88.0.1:7000");
+  const UdpSocket player = open_player("10.88.0.2:0");
+  expect_echoes_without_kernel(*channel, player, "10.88.0.1:7000");
+  const XdpCounters before = channel->read_xdp_counters().value();
+  expect_echo(*channel, player, "10.88.0.1:7000", 100);
+  select_queues("0", "1");
+  expect_echo(*channel, player, "10.88.0.1:7000", 100);
+  const XdpCounters after = channel->read_xdp_counters().value();
+  EXPECT_EQ(after.received_datagram_count, before.received_datagram_count + 1);
+  EXPECT_GT(after.sent_datagram_count, before.sent_datagram_count);
+  EXPECT_FALSE(after.is_zero_copy);
+}
+
+TEST_F(AfXdpTest, ChannelThatWasNotReadCountsItsDropsAndRecovers) {
+  const auto channel = open_channel("10.88.0.1:7000");
+  const UdpSocket player = open_player("10.88.0.2:0");
+  SendBatch output;
+  ASSERT_TRUE(wait_until([&] {
+    for (std::size_t size = 1; size <= 100; ++size) {  // Rising sizes prevent GSO.
+      std::ranges::fill(output.add_datagram(*parse_address("10.88.0.1:7000"), size), std::byte{});
+    }
+    output.flush(player);
+    return channel->read_xdp_counters().value().dropped_datagram_count > 0;
+  }));
+  // The link may still hold datagrams of the last batch.
+  std::this_thread::sleep_for(100ms);
+  while (!channel->receive().empty()) {
+  }
+  expect_echoes_without_kernel(*channel, player, "10.88.0.1:7000");
+}
+
 TEST_F(AfXdpTest, QueueCanBeTakenAgainImmediately) {
   open_channel("10.88.0.1:7000");
   expect_echoes_without_kernel(*open_channel("10.88.0.1:7000"), open_player("10.88.0.2:0"),

@@ -1,6 +1,7 @@
 // A worker's endpoint for datagrams, and its implementation on a UDP socket.
 #pragma once
 
+#include "runtime/network/traffic_counters.h"
 #include "runtime/network/udp_socket.h"
 
 namespace tickwire {
@@ -23,6 +24,9 @@ class DatagramChannel {
 
   [[nodiscard]] virtual SendCounters get_send_counters() const = 0;
   [[nodiscard]] virtual bool is_gso_enabled() const = 0;
+  [[nodiscard]] virtual std::optional<XdpCounters> read_xdp_counters() const {
+    return std::nullopt;
+  }
 };
 
 class SocketChannel final : public DatagramChannel {

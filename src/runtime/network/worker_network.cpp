@@ -40,7 +40,8 @@ TrafficCounters WorkerNetwork::get_client_traffic() const {
   if (!client_) {
     return {};
   }
-  return {client_datagram_count_, client_->get_send_counters(), client_->is_gso_enabled()};
+  return {client_datagram_count_, client_->get_send_counters(), client_->is_gso_enabled(),
+          client_->read_xdp_counters()};
 }
 
 TrafficCounters WorkerNetwork::get_peer_traffic() const {

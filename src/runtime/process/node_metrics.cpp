@@ -84,6 +84,16 @@ void NodeMetrics::record_traffic(const prometheus::Labels& labels, const Traffic
   set_value(get_gauge("tickwire_gso_enabled", "0 once the kernel or the device has refused UDP GSO",
                       labels),
             traffic.is_gso_enabled);
+  if (const std::optional<XdpCounters>& xdp = traffic.xdp) {
+    set_counter("tickwire_xdp_received_datagrams_total", "Datagrams read through AF_XDP",
+                xdp->received_datagram_count);
+    set_counter("tickwire_xdp_sent_datagrams_total", "Datagrams sent through AF_XDP",
+                xdp->sent_datagram_count);
+    set_counter("tickwire_xdp_dropped_datagrams_total", "Datagrams that AF_XDP dropped on arrival",
+                xdp->dropped_datagram_count);
+    set_value(get_gauge("tickwire_xdp_zero_copy", "1 if the driver uses zero-copy mode", labels),
+              xdp->is_zero_copy);
+  }
 }
 
 void NodeMetrics::record_stats(const std::string& worker, const WorkerStats& stats) {

@@ -3,6 +3,7 @@
 #include <linux/ethtool.h>
 #include <linux/sockios.h>
 #include <net/if.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <xdp/xsk.h>
@@ -79,6 +80,14 @@ struct XdpSocket {
     setsockopt(xsk_socket__fd(socket), SOL_SOCKET, SO_SNDBUFFORCE, &kServerSocketBufferBytes,
                sizeof kServerSocketBufferBytes);
     return {};
+  }
+
+  template <class Value>
+  [[nodiscard]] Value read_option(int name) const {
+    Value value{};
+    socklen_t size = sizeof value;
+    getsockopt(xsk_socket__fd(socket), SOL_XDP, name, &value, &size);
+    return value;
   }
 
   [[nodiscard]] std::span<std::byte> get_frame(const xdp_desc& descriptor) const {
@@ -161,6 +170,7 @@ class XdpChannel final : public DatagramChannel, private DatagramSink {
       }
     }
     xsk_ring_cons__release(&xdp_.receive_ring, count);
+    received_datagram_count_ += datagrams_.size();
     const std::span<const ReceivedDatagram> others = fallback_.receive();
     datagrams_.insert(datagrams_.end(), others.begin(), others.end());
     has_more_frames_ = xsk_cons_nb_avail(&xdp_.receive_ring, 1) > 0;
@@ -180,6 +190,14 @@ class XdpChannel final : public DatagramChannel, private DatagramSink {
     return counters;
   }
   [[nodiscard]] bool is_gso_enabled() const override { return fallback_.is_gso_enabled(); }
+  [[nodiscard]] std::optional<XdpCounters> read_xdp_counters() const override {
+    const auto statistics = xdp_.read_option<xdp_statistics>(XDP_STATISTICS);
+    return XdpCounters{.is_zero_copy = (xdp_.read_option<xdp_options>(XDP_OPTIONS).flags &
+                                        XDP_OPTIONS_ZEROCOPY) != 0,
+                       .received_datagram_count = received_datagram_count_,
+                       .sent_datagram_count = sent_datagram_count_,
+                       .dropped_datagram_count = statistics.rx_dropped + statistics.rx_ring_full};
+  }
 
  private:
   DatagramSink& select_source(const IpAddress& local_ip) override {
@@ -255,8 +273,10 @@ class XdpChannel final : public DatagramChannel, private DatagramSink {
     }
     xsk_ring_prod__submit(&xdp_.fill_ring, count);
     received_addresses_.clear();
+    // A zero-copy driver that has run out of frames receives again only after a poll.
     if (xsk_ring_prod__needs_wakeup(&xdp_.fill_ring) != 0) {
-      recvfrom(descriptor_, nullptr, 0, MSG_DONTWAIT, nullptr, nullptr);
+      pollfd entry{descriptor_, POLLIN};
+      poll(&entry, 1, 0);
     }
   }
 
@@ -280,6 +300,7 @@ class XdpChannel final : public DatagramChannel, private DatagramSink {
 
   std::vector<std::uint64_t> received_addresses_;  // The frames of `datagrams_`.
   std::vector<ReceivedDatagram> datagrams_;
+  std::uint64_t received_datagram_count_ = 0;
   bool has_more_frames_ = false;
 };
 
