@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Checks formatting and runs clang-tidy and shellcheck, on the named files or on all tracked files.
-# With --fix as the first argument, it reformats the files first.
+# Checks formatting and runs clang-tidy, shellcheck, flake8 and mypy, on the named files or on all
+# tracked files. With --fix as the first argument, it reformats the files first.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -17,6 +17,8 @@ select_files() { printf '%s\n' "${files[@]}" | { grep -E "$1" || true; }; }
 
 select_files '\.(c|cpp|h)$' | xargs -r clang-format-19 "${format_options[@]}"
 select_files '\.sh$|^\.ci/run$' | xargs -r shellcheck -x
+select_files '\.py$' | xargs -r flake8 --max-line-length 100
+select_files '\.py$' | xargs -r mypy --strict --cache-dir build/mypy
 scripts/check_layers.sh
 # The asan preset compiles every source file, including the fuzz targets. Unlike version 19,
 # clang-tidy 22 skips the system headers, and so takes a quarter of the time.

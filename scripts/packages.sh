@@ -22,7 +22,7 @@ TEST_PACKAGES=(
   ethtool iproute2 tayga
   openssl prometheus python3-jsonschema
   pg-auto-failover-cli postgresql-15-auto-failover procps
-  shellcheck
+  flake8 mypy shellcheck
   xauth xdotool xvfb
   g++-mingw-w64-x86-64-posix godot3-server jq mono-mcs mono-runtime
   g++-aarch64-linux-gnu qemu-user wine wine64

@@ -103,6 +103,7 @@ InputFields add_input_fields(Schema& schema) {
 }
 
 ArenaSchema build_schema() {
+  using enum tickwire::EventFieldKind;
   const auto schema = std::make_shared<Schema>();
   return {.schema = schema,
           .player = add_player_type(*schema),
@@ -114,9 +115,17 @@ ArenaSchema build_schema() {
           .score_row = add_score_row_type(*schema),
           .match_state = add_match_state_type(*schema),
           .input = add_input_fields(*schema),
-          .event = {.kill = schema->add_event("kill"),
-                    .pickup = schema->add_event("pickup"),
-                    .announcement = schema->add_event("announcement")}};
+          .event = {.kill = schema->add_event("kill", {{"killer", kUint16},
+                                                       {"victim", kUint16},
+                                                       {"weapon", kInt32},
+                                                       {"x", kInt32},
+                                                       {"y", kInt32}}),
+                    .pickup = schema->add_event("pickup", {{"player", kUint16},
+                                                           {"kind", kUint16},
+                                                           {"total_points", kInt32},
+                                                           {"x", kInt32},
+                                                           {"y", kInt32}}),
+                    .announcement = schema->add_event("announcement", {{"text", kText}})}};
 }
 
 }  // namespace

@@ -143,6 +143,26 @@ struct InputFieldInfo {
   std::int32_t max = 0;
 };
 
+// Numbers are little-endian. kText takes the rest of the payload, so it must be the last field.
+enum class EventFieldKind : std::uint8_t {
+  kInt8,
+  kInt16,
+  kInt32,
+  kInt64,
+  kUint8,
+  kUint16,
+  kUint32,
+  kUint64,
+  kFloat32,
+  kFloat64,
+  kText
+};
+
+struct EventField {
+  std::string name;
+  EventFieldKind kind = EventFieldKind::kInt32;
+};
+
 // Built once at start-up, identically by the server and the client. The add functions never fail:
 // `validate` returns the first mistake, and servers and clients refuse an invalid schema.
 class Schema {
@@ -170,7 +190,9 @@ class Schema {
 
   // The server clamps each received value to [min, max].
   InputField add_input(std::string name, std::int32_t min, std::int32_t max);
-  EventType add_event(std::string name);
+  // `fields` describes the payload, without padding, so that the HTTP API can decode it. Clients
+  // do not need it, and the hash does not cover it.
+  EventType add_event(std::string name, std::vector<EventField> fields = {});
 
   // Returns an error that names the type and field of the first mistake.
   Status validate() const;
@@ -183,6 +205,9 @@ class Schema {
   [[nodiscard]] const TypeInfo& get_type(TypeId type) const { return types_[type.index]; }
   [[nodiscard]] const std::vector<InputFieldInfo>& get_input_fields() const { return inputs_; }
   [[nodiscard]] const std::vector<std::string>& get_event_names() const { return event_names_; }
+  [[nodiscard]] const std::vector<EventField>& get_event_fields(EventType type) const {
+    return event_fields_[type.index];
+  }
   [[nodiscard]] const std::vector<PagedFieldInfo>& get_paged_fields() const {
     return paged_fields_;
   }
@@ -199,6 +224,7 @@ class Schema {
   std::vector<TypeInfo> types_;
   std::vector<InputFieldInfo> inputs_;
   std::vector<std::string> event_names_;
+  std::vector<std::vector<EventField>> event_fields_;
   std::vector<PagedFieldInfo> paged_fields_;
   Status first_error_;
 };

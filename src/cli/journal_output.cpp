@@ -15,6 +15,9 @@ std::string get_type_name(const Schema* schema, EventType type) {
   if (schema != nullptr && type.index < schema->get_event_names().size()) {
     return schema->get_event_names()[type.index];
   }
+  if (type == kJoinEventType || type == kLeaveEventType) {
+    return type == kJoinEventType ? "$join" : "$leave";
+  }
   return type == kInjectedEventType ? "$injected" : fmt::format("type-{}", type.index);
 }
 

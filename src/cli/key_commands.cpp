@@ -15,7 +15,7 @@ struct KeyArguments {
   bool prints_json = false;
 
   [[nodiscard]] ApiRole get_role() const {
-    return role_name == to_string(ApiRole::kAdmin) ? ApiRole::kAdmin : ApiRole::kIssuer;
+    return *std::ranges::find(kApiRoles, role_name, [](ApiRole role) { return to_string(role); });
   }
 };
 
@@ -29,12 +29,13 @@ Status print_key_directory(const KeyArguments& arguments) {
     fmt::print("{}\n", format_json({{"key_ids", keyring->get_key_ids()},
                                     {"current_key_id", keyring->get_current_id()},
                                     {"admin_credential_count", credentials->admin.size()},
-                                    {"issuer_credential_count", credentials->issuer.size()}},
+                                    {"issuer_credential_count", credentials->issuer.size()},
+                                    {"reader_credential_count", credentials->reader.size()}},
                                    2));
   } else {
-    fmt::print("key ids: {}\ncurrent key id: {}\ncredentials: {} admin, {} issuer\n",
+    fmt::print("key ids: {}\ncurrent key id: {}\ncredentials: {} admin, {} issuer, {} reader\n",
                fmt::join(keyring->get_key_ids(), ", "), keyring->get_current_id(),
-               credentials->admin.size(), credentials->issuer.size());
+               credentials->admin.size(), credentials->issuer.size(), credentials->reader.size());
   }
   return {};
 }
@@ -116,7 +117,7 @@ void add_key_commands(CommandLine& command_line) {
                         retire_credentials)}) {
     command->add_option("role", arguments->role_name, "Whose credential")
         ->required()
-        ->check(CLI::IsMember({"admin", "issuer"}));
+        ->check(CLI::IsMember({"admin", "issuer", "reader"}));
   }
 }
 

@@ -70,6 +70,30 @@ void add_label_option(CLI::App& command, MatchLabels& labels, const std::string&
       ->allow_extra_args(false);
 }
 
+void add_lifetime_option(CLI::App& command, const std::string& name, Duration& lifetime) {
+  command
+      .add_option_function<int>(
+          name, [&lifetime](int seconds) { lifetime = std::chrono::seconds(seconds); },
+          "The time within which the player must connect")
+      ->default_str(std::to_string(lifetime / 1s));
+}
+
+CLI::Option* add_roster_option(CLI::App& command, const std::string& name,
+                               std::vector<RosterPlayer>& players) {
+  return command
+      .add_option_function<std::vector<std::string>>(
+          name,
+          [&players](const std::vector<std::string>& elements) {
+            for (const std::string& element : elements) {
+              const std::size_t offset = element.find('=');
+              players.push_back({element.substr(0, offset),
+                                 offset == std::string::npos ? "" : element.substr(offset + 1)});
+            }
+          },
+          "Reserve a seat and issue a token for each")
+      ->type_name("PLAYER_ID[=PLAYER_DATA]");
+}
+
 void add_list_command(CommandLine& command_line) {
   const auto [command, request] = add_request_command<ListMatchesRequest>(
       command_line, "list", "List running and recent matches");
@@ -120,15 +144,11 @@ void add_events_command(CommandLine& command_line) {
   command.add_option("--first-sequence", request.first_sequence, "Skip earlier events")
       ->check(CLI::PositiveNumber.description(""));
   command
-      .add_option_function<std::vector<std::uint16_t>>(
-          "--type",
-          [&types = request.types](const std::vector<std::uint16_t>& indices) {
-            for (const std::uint16_t index : indices) {
-              types.push_back({index});
-            }
-          },
-          "Only events of this type; may be repeated")
+      .add_option("--type", request.types,
+                  "Only events of this type, by name or index; may be repeated")
       ->allow_extra_args(false);
+  command.add_flag("--decode", request.is_decoded,
+                   "Print the types' names and the payloads' fields");
   command.add_flag_callback(
       "--follow", [&time = request.wait_time] { time = kMaxWaitTime; },
       "Print new events until the match is over");
@@ -156,6 +176,9 @@ void add_create_command(CommandLine& command_line) {
   command.add_option("--build", spec.build,
                      "The game build (default: that of the node at --api-url)");
   add_label_option(command, spec.labels, "A label for `match list`; may be repeated");
+  command.add_flag("--seat-events", spec.has_seat_events, "Save the events $join and $leave");
+  add_roster_option(command, "--player", request.players)->allow_extra_args(false);
+  add_lifetime_option(command, "--token-lifetime-s", request.token_lifetime);
   add_parameter_option(command, game, spec);
   command.footer(describe_parameters(game));
 }
@@ -166,12 +189,14 @@ void add_token_command(CommandLine& command_line) {
   command.add_option("player_id", request.player_id, "The player")->required();
   command.add_option("--player-data", request.player_data, "Passed to the game at the join");
   command.add_flag("--spectator", request.is_spectator, "Grant a view and no seat");
-  command
-      .add_option_function<int>(
-          "--lifetime-s",
-          [&lifetime = request.lifetime](int seconds) { lifetime = std::chrono::seconds(seconds); },
-          "The time within which the player must connect")
-      ->default_str(std::to_string(request.lifetime / 1s));
+  add_lifetime_option(command, "--lifetime-s", request.lifetime);
+}
+
+void add_roster_command(CommandLine& command_line) {
+  const auto [command, request] = add_request_command<ReserveSeatsRequest>(
+      command_line, "roster", "Reserve seats and issue their tokens, with the issuer credential");
+  add_roster_option(command, "players", request.players)->required();
+  add_lifetime_option(command, "--lifetime-s", request.lifetime);
 }
 
 }  // namespace
@@ -179,6 +204,9 @@ void add_token_command(CommandLine& command_line) {
 void add_match_api_commands(CommandLine& command_line) {
   add_create_command(command_line);
   add_token_command(command_line);
+  add_roster_command(command_line);
+  add_request_command<ListPlayersRequest>(command_line, "players",
+                                          "List the players of a running match, with their links");
   add_list_command(command_line);
   add_completions_command(command_line);
   const auto send = add_request_command<SendCommandRequest>(command_line, "command",

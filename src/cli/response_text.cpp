@@ -75,6 +75,9 @@ std::string format_body(const MatchStatus& status) {
   } else if (summary.phase == MatchPhase::kRunning) {
     rows.push_back({"tick", "unknown: the primary did not answer"});
   }
+  for (const RosterToken& token : status.tokens) {
+    rows.push_back({"token of " + token.player_id, token.token});
+  }
   return format_table(rows);
 }
 
@@ -147,6 +150,37 @@ std::string format_body(const WorkerPage& page) {
 
 std::string format_body(const IssuedToken& token) { return token.token + "\n"; }
 
+std::string format_body(const RosterTokens& roster) {
+  Rows rows;
+  for (const RosterToken& token : roster.tokens) {
+    rows.push_back({token.player_id, token.token});
+  }
+  return format_table(rows);
+}
+
+std::string format_body(const PlayerList& list) {
+  Rows rows{{"PLAYER", "SEAT", "STATE", "ROUND TRIP", "LOSS", "SNAPSHOTS"}};
+  for (const PlayerStatus& player : list.players) {
+    std::vector<std::string>& row = rows.emplace_back(std::vector{
+        player.player_id,
+        player.seat ? fmt::format("{}{}", *player.seat, player.is_spectator ? " (spectator)" : "")
+                    : "-",
+        get_player_state_names().at(static_cast<std::size_t>(player.state))});
+    if (const auto& link = player.link) {
+      row.insert(row.end(), {fmt::format("{} ms", link->round_trip_time / 1ms),
+                             fmt::format("{:.1f}%", 100 * link->loss_rate),
+                             fmt::format("{}/s", link->snapshot_rate)});
+    }
+  }
+  return format_table(rows);
+}
+
+std::string format_payload(const SavedEvent& saved) {
+  return saved.fields ? JsonMapper::write(saved)["fields"].dump(-1, ' ', true,
+                                                                Json::error_handler_t::replace)
+                      : fmt::format("{:02x}", fmt::join(saved.event.payload, ""));
+}
+
 std::string format_body(const AppliedTick& applied) {
   return fmt::format("applied at tick {}\n", applied.tick) +
          (applied.reply.empty() ? "" : "reply: " + escape_text(applied.reply) + "\n");
@@ -154,10 +188,11 @@ std::string format_body(const AppliedTick& applied) {
 
 std::string format_body(const EventPage& page) {
   Rows rows{{"SEQUENCE", "TICK", "TYPE", "AUDIENCE", "PAYLOAD"}};
-  for (const auto& [event, audience] : page.events) {
+  for (const SavedEvent& saved : page.events) {
+    const Event& event = saved.event;
     rows.push_back({std::to_string(event.sequence), std::to_string(event.tick),
-                    std::to_string(event.type.index), format_audience(audience),
-                    fmt::format("{:02x}", fmt::join(event.payload, ""))});
+                    saved.name.empty() ? std::to_string(event.type.index) : saved.name,
+                    format_audience(saved.audience), format_payload(saved)});
   }
   return format_table(rows);
 }

@@ -16,6 +16,9 @@ constexpr std::uint8_t kLastFlag = 8;
 constexpr std::uint8_t kRoundTripsFlag = 16;
 constexpr std::uint8_t kDivergedFlag = 32;
 constexpr int kKindShift = 6;
+// The second byte of flags, from version 3 on.
+constexpr unsigned kBackendRequestFlag = 1;
+constexpr unsigned kReservationsFlag = 2;
 // The last FrameKind of each format version, from kOldestFrameFormatVersion on.
 constexpr std::array kLastKinds{FrameKind::kInput, FrameKind::kFullState, FrameKind::kAbort};
 constexpr std::size_t kMaxViewerCount = kMaxPlayerCount + kMaxSpectatorCount;
@@ -29,7 +32,12 @@ std::uint8_t read_header(ByteReader& reader, FrameHeader& header) {
   }
   const auto flags = reader.read_fixed<std::uint8_t>();
   if (version >= 3) {
-    read_values(reader, header.has_backend_request);
+    const auto backend_flags = reader.read_fixed<std::uint8_t>();
+    header.has_backend_request = (backend_flags & kBackendRequestFlag) != 0;
+    header.has_reservations = (backend_flags & kReservationsFlag) != 0;
+    if (backend_flags > (kBackendRequestFlag | kReservationsFlag)) {
+      reader.fail();
+    }
   }
   read_values(reader, header.tick, header.term);
   header.state_hash = reader.read_fixed<std::uint64_t>();
@@ -160,6 +168,16 @@ void read_level_change(ByteReader& reader, Frame& frame) {
   }
 }
 
+void read_reservations(ByteReader& reader, Frame& frame) {
+  read_bounded_vector(reader, frame.reservations, kMaxPlayerCount);
+  if (frame.reservations.empty() ||
+      std::ranges::any_of(frame.reservations, [](const SeatReservation& reservation) {
+        return reservation.player_id.size() > kMaxIdentifierBytes;
+      })) {
+    reader.fail();
+  }
+}
+
 void read_command_receipts(ByteReader& reader, Frame& frame) {
   std::vector<CommandReceipt>& receipts = frame.command_receipts;
   read_values(reader, receipts);
@@ -230,6 +248,7 @@ void Frame::reset(Tick new_tick, Term new_term) {
   has_diverged = false;
   is_catching_up = false;
   seat_changes.clear();
+  reservations.clear();
   backend_commands.clear();
   command_receipts.clear();
   has_backend_request = false;
@@ -268,11 +287,17 @@ void encode_frame(const Frame& frame, Bytes& output) {
       (frame.events.empty() ? 0 : kEventsFlag) | (frame.is_last ? kLastFlag : 0) |
       (frame.round_trips.empty() ? 0 : kRoundTripsFlag) | (frame.has_diverged ? kDivergedFlag : 0) |
       static_cast<int>(frame.kind) << kKindShift));
-  write_values(writer, frame.has_backend_request, frame.tick, frame.term);
+  write_values(writer,
+               (frame.has_backend_request ? kBackendRequestFlag : 0) |
+                   (frame.reservations.empty() ? 0 : kReservationsFlag),
+               frame.tick, frame.term);
   writer.write_fixed(frame.state_hash);
   write_values(writer, frame.first_event, frame.seat_changes, frame.backend_commands);
   if (!frame.backend_commands.empty()) {
     write_values(writer, frame.command_receipts);
+  }
+  if (!frame.reservations.empty()) {
+    write_values(writer, frame.reservations);
   }
   write_inputs(writer, frame);
   if (!frame.round_trips.empty()) {
@@ -309,6 +334,9 @@ Status decode_frame(ByteSpan bytes, Frame& frame) {
   read_values(reader, frame.first_event, frame.seat_changes, frame.backend_commands);
   if (!frame.backend_commands.empty() && bytes.front() >= std::byte{3}) {
     read_command_receipts(reader, frame);
+  }
+  if (header.has_reservations) {
+    read_reservations(reader, frame);
   }
   read_inputs(reader, ByteReader(bytes).read_fixed<std::uint8_t>(), frame);
   if ((flags & kRoundTripsFlag) != 0) {

@@ -56,6 +56,15 @@ struct SeatChange {
   return {.kind = SeatChange::Kind::kLeave, .player = player, .leave_reason = LeaveReason::kKicked};
 }
 
+// Keeps a player's seat free for `player_id` until it joins, or until `end_tick`.
+struct SeatReservation {
+  std::string player_id;
+  Tick end_tick = 0;  // 0 cancels the reservation, and counts as a kick.
+
+  TICKWIRE_FIELDS(player_id, end_tick)
+  bool operator==(const SeatReservation&) const = default;
+};
+
 // One entry of a player's input sequence: a command if `command` is set, and otherwise an input.
 struct FrameInput {
   PlayerIndex player = 0;
@@ -168,6 +177,7 @@ struct Frame {
   bool has_diverged = false;  // A standby has failed to repeat an earlier tick of this match.
   bool is_catching_up = false;
   std::vector<SeatChange> seat_changes;
+  std::vector<SeatReservation> reservations;  // They take effect after the seat changes.
   std::vector<std::string> backend_commands;
   std::vector<CommandReceipt> command_receipts;  // Empty, or one for each backend command.
   bool has_backend_request = false;  // A response to the backend waits until this frame is saved.
@@ -216,6 +226,7 @@ struct FrameHeader {
   bool has_events = false;
   bool is_last = false;
   bool has_backend_request = false;
+  bool has_reservations = false;
   std::uint64_t state_hash = 0;
 
   // True if a client or the backend waits until the frame is saved.

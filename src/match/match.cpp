@@ -480,7 +480,7 @@ const SeatTable& Match::get_seat_table() const { return parts_->state.seats; }
 const LevelState& Match::get_levels() const { return parts_->state.levels; }
 
 std::size_t Match::count_free_seats() const {
-  return get_spec().player_capacity - get_seat_table().count_players();
+  return get_seat_table().count_free_seats(get_tick() + 1);
 }
 
 const CommandTable& Match::get_command_table() const { return parts_->state.commands; }

@@ -118,7 +118,7 @@ class Match {
   [[nodiscard]] const std::shared_ptr<const RelevanceRule>& get_relevance_rule() const;
   [[nodiscard]] const SeatTable& get_seat_table() const;
   [[nodiscard]] const LevelState& get_levels() const;
-  // Of the players' seats.
+  // Of the players' seats, those that are neither occupied nor reserved in the next tick.
   [[nodiscard]] std::size_t count_free_seats() const;
   [[nodiscard]] const CommandTable& get_command_table() const;
   [[nodiscard]] const EventLog& get_event_log() const;

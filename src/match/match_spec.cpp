@@ -11,6 +11,7 @@ constexpr std::uint64_t kFaultInjectionFlag = 1;
 constexpr std::uint64_t kDownlinkCapFlag = 2;
 constexpr std::uint64_t kIdentityFlag = 4;
 constexpr std::uint64_t kLabelsFlag = 8;
+constexpr std::uint64_t kSeatEventsFlag = 16;
 
 auto tie_fixed_fields(auto& spec) {
   return std::tie(spec.match_id, spec.build, spec.seed, spec.player_capacity,
@@ -41,7 +42,8 @@ void Serializer<MatchSpec>::write(ByteWriter& writer, const MatchSpec& spec) {
   const bool has_identity = spec.identity.incarnation != 0;
   writer.write_varint((spec.allows_fault_injection ? kFaultInjectionFlag : 0) |
                       (has_cap ? kDownlinkCapFlag : 0) | (has_identity ? kIdentityFlag : 0) |
-                      (spec.labels.empty() ? 0 : kLabelsFlag));
+                      (spec.labels.empty() ? 0 : kLabelsFlag) |
+                      (spec.has_seat_events ? kSeatEventsFlag : 0));
   if (has_cap) {
     write_values(writer, spec.max_downlink_kbit_s);
   }
@@ -65,11 +67,13 @@ void Serializer<MatchSpec>::read(ByteReader& reader, MatchSpec& spec) {
   if ((flags & kIdentityFlag) != 0) {
     read_values(reader, spec.identity);
   }
+  spec.has_seat_events = (flags & kSeatEventsFlag) != 0;
   spec.labels.clear();
   if ((flags & kLabelsFlag) != 0) {
     read_values(reader, spec.labels);
   }
-  if ((flags & ~(kFaultInjectionFlag | kDownlinkCapFlag | kIdentityFlag | kLabelsFlag)) != 0) {
+  if ((flags & ~(kFaultInjectionFlag | kDownlinkCapFlag | kIdentityFlag | kLabelsFlag |
+                 kSeatEventsFlag)) != 0) {
     reader.fail();
   }
 }

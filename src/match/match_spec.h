@@ -46,6 +46,7 @@ struct MatchSpec {
   int max_downlink_kbit_s = 0;
   MatchIdentity identity;
   MatchLabels labels{};
+  bool has_seat_events = false;  // See match/event_types.h.
 
   bool operator==(const MatchSpec&) const = default;
 };

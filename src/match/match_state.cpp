@@ -31,13 +31,17 @@ StateSection MatchState::save_section(ByteSpan private_bytes) const {
   seats.save(prefix_writer);
   ByteWriter suffix_writer(section.suffix);
   write_values(suffix_writer, random.get_state(), next_private_hash_tick, private_bytes);
-  const bool has_levels = levels != LevelState();
+  // Each optional part needs those before it.
+  const bool has_levels = levels != LevelState() || !seats.get_reservations().empty();
   if (commands.has_applied_command() || !seats.get_kicks().empty() || has_levels) {
     commands.save(suffix_writer);
     write_values(suffix_writer, seats.get_kicks());
   }
   if (has_levels) {
     write_values(suffix_writer, levels);
+  }
+  if (!seats.get_reservations().empty()) {
+    write_values(suffix_writer, seats.get_reservations());
   }
   return section;
 }
@@ -60,6 +64,11 @@ Status MatchState::load_section(ByteSpan section, Tick tick) {
   if (!reader.get_remaining().empty()) {
     read_values(reader, levels);
   }
+  Reservations reservations;
+  if (!reader.get_remaining().empty()) {
+    read_values(reader, reservations);
+  }
+  seats.set_reservations(std::move(reservations));
   seats.set_kicks(std::move(kicks));
   ai_requests.clear();
   if (!reader.is_complete() || world.get_tick() != tick) {
@@ -148,6 +157,7 @@ void MatchState::commit_tick(const Frame& frame) {
   header.is_over = frame.is_last;
   header.result = frame.result;
   commands.record_frame(frame);
+  seats.apply_reservations(frame);
   frame_kind = frame.kind;
   has_diverged = frame.has_diverged;
   has_private_state = frame.kind != FrameKind::kInput;

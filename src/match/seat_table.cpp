@@ -77,6 +77,33 @@ std::size_t SeatTable::count_spectators() const {
   return count_clients(get_seats().subspan(player_capacity_));
 }
 
+std::size_t SeatTable::count_free_seats(Tick tick) const {
+  const auto reserved_count = static_cast<std::size_t>(
+      std::ranges::count_if(reservations_, [&](const auto& entry) { return tick < entry.second; }));
+  return player_capacity_ - std::min(count_players() + reserved_count, player_capacity_);
+}
+
+bool SeatTable::has_reservation(std::string_view player_id, Tick tick) const {
+  const auto entry = reservations_.find(player_id);
+  return entry != reservations_.end() && tick < entry->second;
+}
+
+void SeatTable::apply_reservations(const Frame& frame) {
+  if (frame.reservations.empty()) {
+    return;
+  }
+  for (const auto& [player_id, end_tick] : frame.reservations) {
+    if (end_tick == 0) {
+      reservations_.erase(player_id);
+      record_kick(player_id, {frame.term, frame.tick});
+    } else if (!find_player(player_id)) {
+      Tick& tick = reservations_[player_id];
+      tick = std::max(tick, end_tick);
+    }
+  }
+  std::erase_if(reservations_, [&](const auto& entry) { return entry.second <= frame.tick; });
+}
+
 bool SeatTable::is_token_used(const TokenId& token_id) const {
   return used_token_expiries_.contains(token_id);
 }
@@ -101,6 +128,7 @@ bool SeatTable::apply_change(const SeatChange& change, FramePosition position,
       return false;
     }
     seat = Seat{.player_id = change.player_id};
+    reservations_.erase(change.player_id);
   } else if (change.kind == SeatChange::Kind::kAiJoin) {
     seat = {};
   }

@@ -49,6 +49,9 @@ struct FramePosition {
 // The last kick of each player id.
 using KickPositions = std::map<std::string, FramePosition, std::less<>>;
 
+// The end tick of each player id's reservation. Some may have expired.
+using Reservations = std::map<std::string, Tick, std::less<>>;
+
 class SeatTable {
  public:
   SeatTable(std::size_t player_capacity, std::size_t spectator_capacity);
@@ -71,6 +74,9 @@ class SeatTable {
   [[nodiscard]] std::size_t count_players() const;
   [[nodiscard]] std::size_t count_spectators() const;
   [[nodiscard]] bool has_had_client() const { return !used_token_expiries_.empty(); }
+  // Of the players' seats, those that are neither occupied nor reserved in `tick`.
+  [[nodiscard]] std::size_t count_free_seats(Tick tick) const;
+  [[nodiscard]] bool has_reservation(std::string_view player_id, Tick tick) const;
   // True if a join or rejoin has presented the token. A record outlives the token's expiry.
   [[nodiscard]] bool is_token_used(const TokenId& token_id) const;
   // True if the record of a token that expires at `expiry_time` may have been evicted. Such a token
@@ -83,14 +89,17 @@ class SeatTable {
 
   // Returns false, and changes nothing, if `change` does not fit the state of its seat.
   bool apply_change(const SeatChange& change, FramePosition position, EventSequence next_event);
+  void apply_reservations(const Frame& frame);
   void advance_input_sequence(PlayerIndex player) { ++seats_[player].next_input_sequence; }
 
   void save(ByteWriter& writer) const;
   // Fails `reader` if the bytes do not fit this table's capacities.
   void load(ByteReader& reader);
-  // `save` omits the kicks, because checkpoints before release 0.5.0 lack them.
+  // `save` omits the kicks and reservations, because checkpoints before release 0.5.0 lack them.
   [[nodiscard]] const KickPositions& get_kicks() const { return kicks_; }
   void set_kicks(KickPositions kicks) { kicks_ = std::move(kicks); }
+  [[nodiscard]] const Reservations& get_reservations() const { return reservations_; }
+  void set_reservations(Reservations reservations) { reservations_ = std::move(reservations); }
 
  private:
   void start_session(Seat& seat, const SeatChange& change, Tick tick, EventSequence next_event);
@@ -101,6 +110,7 @@ class SeatTable {
   std::vector<Seat> seats_;
   std::map<TokenId, WallTime> used_token_expiries_;
   KickPositions kicks_;
+  Reservations reservations_;
   std::uint64_t change_count_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "match/event_types.h"
 #include "match/game_restore.h"
 #include "world/spawn_keys.h"
 #include "world/world_access.h"
@@ -137,6 +138,7 @@ bool Simulation::change_seat(const SeatChange& change) {
     case SeatChange::Kind::kAiJoin:
       // A kick of the seat's previous holder must not hit the new one.
       std::erase(kicked_players_, player);
+      emit_seat_event(kJoinEventType, change);
       set_executing_player(player);
       game.handle_join(*this, {player, change.player_id, change.player_data,
                                state_.seats.is_spectator(player), is_ai_player(player)});
@@ -158,9 +160,26 @@ bool Simulation::change_seat(const SeatChange& change) {
     case SeatChange::Kind::kLeave:
       game.handle_leave(*this, player, change.leave_reason);
       state_.world.set_viewer(player, {});
+      emit_seat_event(kLeaveEventType, change);
       break;
   }
   return true;
+}
+
+void Simulation::emit_seat_event(EventType type, const SeatChange& change) {
+  if (!state_.header.spec.has_seat_events) {
+    return;
+  }
+  if (outputs_.events.size() >= kMaxEventsPerTick) {
+    record_error(fmt::format("the game and the seat changes emitted more than {} events",
+                             kMaxEventsPerTick));
+    return;
+  }
+  const SeatTable& seats = state_.seats;
+  append_event(type,
+               encode_seat_event(change, seats.get_seat(change.player).player_id,
+                                 seats.is_spectator(change.player)),
+               Audience::of_player(kNoPlayer));
 }
 
 Status Simulation::complete_tick(const Frame& frame) {

@@ -91,6 +91,7 @@ class Simulation final : public TickContext {
   void begin_tick(const Frame& frame, bool is_primary);
   // Returns false, and does nothing, if `change` does not fit its seat.
   bool apply_seat_change(const SeatChange& change);
+  void emit_seat_event(EventType type, const SeatChange& change);
   Status finish_level_request(const LevelOutcome& outcome);
   Status complete_tick(const Frame& frame);
   bool change_seat(const SeatChange& change);

@@ -2,6 +2,7 @@
 
 #include "common/error.h"
 #include "match/compression.h"
+#include "match/event_types.h"
 #include "match/fault_injection.h"
 #include "match/world_delta.h"
 #include "world/world_access.h"
@@ -114,6 +115,8 @@ Status StateFrameCodec::apply_outputs(Frame& frame, const TickOutputs& outputs) 
   const std::vector<std::uint32_t>& counts = change.prior_event_counts;
   const auto is_event_valid = [&](const FrameEvent& event) {
     return event.type.index < state_.world.get_schema().get_event_names().size() ||
+           ((event.type == kJoinEventType || event.type == kLeaveEventType) &&
+            state_.header.spec.has_seat_events) ||
            (event.type.index == kInjectedEventType.index &&
             state_.header.spec.allows_fault_injection);
   };

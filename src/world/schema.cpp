@@ -247,12 +247,13 @@ InputField Schema::add_input(std::string name, std::int32_t min, std::int32_t ma
   return {static_cast<std::uint8_t>(inputs_.size() - 1)};
 }
 
-EventType Schema::add_event(std::string name) {
+EventType Schema::add_event(std::string name, std::vector<EventField> fields) {
   if (event_names_.size() == kMaxEventTypeCount) {
     record_error(first_error_, "event \"{}\": a schema holds at most {} event types", name,
                  kMaxEventTypeCount);
     return {};
   }
+  event_fields_.push_back(std::move(fields));
   event_names_.push_back(std::move(name));
   return {static_cast<std::uint16_t>(event_names_.size() - 1)};
 }

@@ -139,6 +139,16 @@ Status Schema::validate() const {
   TICKWIRE_RETURN_IF_ERROR(validate_names(types_, "type"));
   TICKWIRE_RETURN_IF_ERROR(validate_names(inputs_, "input"));
   TICKWIRE_RETURN_IF_ERROR(validate_names(event_names_, "event"));
+  for (std::size_t index = 0; index < event_names_.size(); ++index) {
+    const std::vector<EventField>& fields = event_fields_[index];
+    TICKWIRE_RETURN_IF_ERROR(
+        validate_names(fields, fmt::format("event \"{}\": field", event_names_[index])));
+    if (const auto text = std::ranges::find(fields, EventFieldKind::kText, &EventField::kind);
+        fields.end() - text > 1) {
+      return make_schema_error("event \"{}\": the text field \"{}\" must be the last",
+                               event_names_[index], text->name);
+    }
+  }
   for (const TypeInfo& type : types_) {
     TICKWIRE_RETURN_IF_ERROR(validate_type(*this, type));
   }

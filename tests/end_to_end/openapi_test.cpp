@@ -23,6 +23,9 @@ class OpenApiTest : public ClusterTest {
       const ApiCredentials credentials = cluster->get_api_client_options().credentials;
       call.headers = {"Authorization: Bearer " +
                       (scheme.contains("admin") ? credentials.admin : credentials.issuer).back()};
+      if (scheme.contains("issuerHeader")) {
+        call.headers.push_back("Tickwire-Issuer: " + credentials.issuer.back());
+      }
     }
     if (!body.is_null()) {
       call.body = body.dump();
@@ -154,6 +157,8 @@ TEST_F(OpenApiTest, DescribesTheWholeLifeOfAMatchAndANode) {
       "issueToken", 200, {{"player_id", "p"}, {"player_data_base64", "/w=="}})["token"]);
   ASSERT_TRUE(player.wait_for_progress());
   call_operation("getMatch", 200);
+  call_operation("reserveSeats", 200, {{"players", {{{"player_id", "q"}, {"player_data", "x"}}}}});
+  EXPECT_EQ(call_operation("listPlayers", 200)["players"].size(), 2);
   call_operation("sendCommand", 200, {{"command", "emit"}, {"command_id", "c"}});
   call_operation("kickPlayer", 200, {{"player_id", "p"}});
   EXPECT_EQ(player.wait_for_disconnect(), DisconnectReason::kKicked);
@@ -166,11 +171,19 @@ TEST_F(OpenApiTest, DescribesTheWholeLifeOfAMatchAndANode) {
       call_operation("readEvents", 200, nullptr, "?first_sequence=1&limit=1")["events"].size(), 1);
   EXPECT_EQ(call_operation("readEvents", 200, nullptr, "?types=999,998&wait_s=0.5")["is_last_page"],
             true);
+  EXPECT_EQ(call_operation("readEvents", 200, nullptr, "?types=echo&is_decoded=true")["events"].at(
+                0)["fields"]["rest"],
+            "mit");
   EXPECT_EQ(
       call_operation("readCompletions", 200, nullptr, "?cursor=&wait_s=10")["completions"].size(),
       1);
   call_operation("acknowledgeResult", 200);
   match_id = call_operation("createMatch", 200, Json::object())["match_id"];
+  EXPECT_EQ(
+      call_operation("createMatch", 200,
+                     {{"players", {{{"player_id", "p"}}}}, {"has_seat_events", true}})["tokens"]
+          .size(),
+      1);
   call_operation("abortMatch", 200, {{"reason", "test"}});
   const Json result = call_operation("getResult", 200);
   call_operation(

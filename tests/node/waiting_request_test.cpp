@@ -37,7 +37,7 @@ class WaitingRequestTest : public VotingTest {
     return {.match_id = "m",
             .first_sequence = first,
             .wait_time = wait_time,
-            .types = {get_test_schema().echo_event}};
+            .types = {std::to_string(get_test_schema().echo_event.index)}};
   }
 
   int node_index = 0;

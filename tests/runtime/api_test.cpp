@@ -1,6 +1,7 @@
 // The API's client, server, router and codec together, with a scripted worker.
 #include <deque>
 #include <future>
+#include <regex>
 
 #include "local_cluster/local_certificates.h"
 #include "runtime/http/api_client.h"
@@ -140,6 +141,37 @@ TEST_F(ApiTest, EachRoleIsRefusedTheOtherRolesOperations) {
   expect_refusal(send("POST", "/v1/matches/m/end", "", {"Authorization: Bearer issuer"}), 403,
                  "admin.credentials");
   expect_refusal(send("POST", "/v1/matches/m/tokens"), 403, "issuer.credentials");
+}
+
+TEST_F(ApiTest, ReaderMayOnlyGet) {
+  router.set_credentials({.admin = {"admin"}, .reader = {"reader"}});
+  for (const ControlRoute& route : get_control_routes()) {
+    const std::string path = std::regex_replace(route.path, std::regex(R"(\{match_id\})"), "m");
+    const std::vector<std::string> headers{"Authorization: Bearer reader"};
+    if (route.method != "GET") {
+      expect_refusal(send(route.method, path, "", headers), 403, "the other role");
+      continue;
+    }
+    auto reply = std::async([&] { return send("GET", path, "", headers); });
+    const auto [request, responder] = take_requests(1).front();
+    responder({});
+    EXPECT_EQ(reply.get().status_code, 200) << path;
+    if (const auto* const read = std::get_if<GetResultRequest>(&request)) {
+      EXPECT_TRUE(read->is_read_only);
+    }
+  }
+}
+
+TEST_F(ApiTest, CreationWithPlayersNeedsBothCredentials) {
+  const std::string body = R"({"players": [{"player_id": "p"}]})";
+  const std::string admin = "Authorization: Bearer admin";
+  expect_refusal(send("POST", "/v1/matches", body, {admin}), 403, "Tickwire-Issuer");
+  expect_refusal(send("POST", "/v1/matches", body, {admin, "Tickwire-Issuer: admin"}), 403,
+                 "issuer.credentials");
+  expect_refusal(send("POST", "/v1/matches", body,
+                      {"Authorization: Bearer issuer", "Tickwire-Issuer: issuer"}),
+                 403, "admin.credentials");
+  expect_round_trip(CreateMatchRequest{.spec = {}, .players = {{"p"}}}, {.body = MatchStatus()});
 }
 
 TEST_F(ApiTest, RefusalDistinguishesMissingUnknownAndOtherRolesCredentials) {

@@ -76,6 +76,16 @@ TEST(GameFileTest, GivesTheSchemaOfTheCppCallsWithAnyLineEndings) {
   }
 }
 
+TEST(GameFileTest, EventTablesDeclareFields) {
+  const GameFile file = *parse_game_file(
+      kHeader +
+          "events = [{ name = 'a' }, { name = 'b', fields = [{ name = 'x', kind = 'uint16' }] }]",
+      "g.toml");
+  EXPECT_THAT(file.schema->get_event_fields({0}), testing::IsEmpty());
+  EXPECT_THAT(file.schema->get_event_fields({1}),
+              testing::ElementsAre(testing::FieldsAre("x", EventFieldKind::kUint16)));
+}
+
 TEST(GameFileTest, ParameterSetsACapacity) {
   const GameFile file = *parse_game_file(kFullFile, "g.toml");
   const MatchInfo info{*MatchParameters::create(file.parameters, {{"count", 8.0}})};

@@ -1,4 +1,5 @@
-// A client of a SimulatedCluster on a perfect link, for tests that need one without a scenario.
+// A client of a SimulatedCluster on a perfect link by default, for tests that need one without a
+// scenario.
 #pragma once
 
 #include <functional>
@@ -8,6 +9,7 @@
 
 #include "scenario/simulation/simulated_cluster.h"
 #include "tickwire/client.h"
+#include "tickwire/link_model.h"
 
 namespace tickwire::test {
 
@@ -25,6 +27,9 @@ class SimulatedClient {
 
   // Without it, the client submits no input.
   void set_input_source(std::function<Input()> source) { input_source_ = std::move(source); }
+  void set_link(const LinkOptions& options) {
+    link_.emplace(options, /*seed=*/1, cluster_.get_time());
+  }
   Client& get_client() { return client_; }
   [[nodiscard]] const std::vector<Event>& get_events() const { return events_; }
 
@@ -37,13 +42,21 @@ class SimulatedClient {
   void run_frame() {
     const TimePoint now = cluster_.get_time();
     socket_->receive_datagrams([&](const Address& source, ByteSpan datagram, TimePoint /*time*/) {
-      client_.handle_datagram(source, datagram, now);
+      link_ ? link_->push_downlink(source, datagram, now)
+            : void(client_.handle_datagram(source, datagram, now));
     });
+    while (const auto datagram = link_ ? link_->poll_downlink(now) : std::nullopt) {
+      client_.handle_datagram(datagram->address, datagram->bytes, now);
+    }
     while (input_source_ && client_.is_input_due(now) &&
            client_.submit_input(input_source_(), now).is_ok()) {
     }
     while (const auto datagram = client_.poll_datagram(now)) {
-      socket_->send_datagram(datagram->destination, datagram->payload);
+      link_ ? link_->push_uplink(datagram->destination, datagram->payload, now)
+            : socket_->send_datagram(datagram->destination, datagram->payload);
+    }
+    while (const auto datagram = link_ ? link_->poll_uplink(now) : std::nullopt) {
+      socket_->send_datagram(datagram->address, datagram->bytes);
     }
     while (auto event = client_.poll_event()) {
       events_.push_back(std::move(*event));
@@ -55,6 +68,7 @@ class SimulatedClient {
   std::unique_ptr<PlayerSocket> socket_;
   Client client_;
   Timer timer_;
+  std::optional<LinkModel> link_;
   std::function<Input()> input_source_;
   std::vector<Event> events_;
 };

@@ -59,7 +59,9 @@ struct TestSchema {
 
   EventType periodic_event = schema->add_event("periodic");  // The payload is the tick.
   EventType hit_event = schema->add_event("hit");            // The shooter's PlayerIndex.
-  EventType echo_event = schema->add_event("echo");          // The command.
+  EventType echo_event = schema->add_event(
+      "echo",
+      {{"first_byte", EventFieldKind::kUint8}, {"rest", EventFieldKind::kText}});  // The command.
 
   TestSchema() {
     schema->set_position({avatar_x, avatar_y});

@@ -57,7 +57,15 @@ void BackendQueue::fill_frame(Frame& frame) {
   for (; count < max_count; ++count) {
     Entry& entry = waiting_.front();
     const auto* const command = std::get_if<SendCommandRequest>(&entry.request);
-    if (command == nullptr) {
+    const auto* const roster = std::get_if<ReserveSeatsRequest>(&entry.request);
+    // A roster has a tick of its own, so that each kick is either before or after its tokens.
+    if (count > 0 && (roster != nullptr ||
+                      std::holds_alternative<ReserveSeatsRequest>(unsaved_.back().request))) {
+      break;
+    }
+    if (roster != nullptr) {
+      add_roster(*roster, entry, frame);
+    } else if (command == nullptr) {
       add_kick(std::get<KickPlayerRequest>(entry.request), entry, frame);
     } else if (has_command_id(frame, command->command_id)) {
       break;  // The next tick finds the first reply in the command table.
@@ -96,11 +104,38 @@ void BackendQueue::add_kick(const KickPlayerRequest& request, Entry& entry, Fram
     frame.seat_changes.push_back(make_kick(*player));
     entry.is_in_frame = true;
     entry.response.body = AppliedTick{frame.tick};
+  } else if (match_.get_seat_table().has_reservation(request.player_id, frame.tick)) {
+    frame.reservations.push_back({request.player_id, 0});
+    entry.is_in_frame = true;
+    entry.response.body = AppliedTick{frame.tick};
   } else {
     entry.response.status =
         make_error(StatusCode::kNotFound, R"(player "{}" has no seat in match "{}")",
                    request.player_id, request.match_id);
   }
+}
+
+void BackendQueue::add_roster(const ReserveSeatsRequest& request, Entry& entry,
+                              Frame& frame) const {
+  const SeatTable& seats = match_.get_seat_table();
+  const auto new_count = static_cast<std::size_t>(
+      std::ranges::count_if(request.players, [&](const RosterPlayer& player) {
+        return !seats.has_reservation(player.player_id, frame.tick) &&
+               !seats.find_player(player.player_id);
+      }));
+  if (const std::size_t free_count = seats.count_free_seats(frame.tick); new_count > free_count) {
+    entry.response.status = make_error(StatusCode::kFailedPrecondition,
+                                       R"(match "{}" has {} free seats, but the roster needs {})",
+                                       request.match_id, free_count, new_count);
+    return;
+  }
+  const Tick end_tick =
+      frame.tick + static_cast<Tick>(request.lifetime * match_.get_spec().tick_rate / 1s);
+  for (const RosterPlayer& player : request.players) {
+    frame.reservations.push_back({player.player_id, end_tick});
+  }
+  entry.is_in_frame = true;
+  entry.response.body = AppliedTick{frame.tick};
 }
 
 void BackendQueue::record_replies(const Frame& frame) {

@@ -18,7 +18,7 @@ namespace tickwire {
 
 class BackendQueue {
  public:
-  using Request = std::variant<SendCommandRequest, KickPlayerRequest>;
+  using Request = std::variant<SendCommandRequest, KickPlayerRequest, ReserveSeatsRequest>;
 
   // `match` must outlive the queue.
   explicit BackendQueue(const Match& match) : match_(match) {}
@@ -51,6 +51,7 @@ class BackendQueue {
 
   void add_command(const SendCommandRequest& request, Entry& entry, Frame& frame) const;
   void add_kick(const KickPlayerRequest& request, Entry& entry, Frame& frame) const;
+  void add_roster(const ReserveSeatsRequest& request, Entry& entry, Frame& frame) const;
   // `cause` precedes "before tick N was saved" in the error of a request that is in a frame.
   void answer_remaining(std::string_view cause, const ServeResponse& unapplied_response);
 

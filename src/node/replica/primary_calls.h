@@ -23,7 +23,10 @@ struct ServeResponse {
   ControlResponse response{};
   // The newest publishable record of the worker's replica, unless the outcome is kAnswered.
   std::optional<MatchConfig> record{};
-  TICKWIRE_FIELDS(outcome, response, record)
+  // A ReserveSeatsRequest is answered with AppliedTick, `record` and this, from which the caller
+  // issues the tokens.
+  std::uint64_t schema_hash = 0;
+  TICKWIRE_FIELDS(outcome, response, record, schema_hash)
 };
 
 // A primary serves GetMatch, IssueToken, SendCommand, KickPlayer, EndMatch, AbortMatch and

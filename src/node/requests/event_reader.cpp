@@ -1,5 +1,7 @@
 #include "node/requests/event_reader.h"
 
+#include <charconv>
+
 #include "node/replica/primary_calls.h"
 #include "node/requests/forwarding.h"
 #include "node/services/event_page.h"
@@ -21,9 +23,46 @@ bool has_successor(const EventPage& page) {
                                   2 * byte_count > EventPageBuilder::kMaxPageBytes);
 }
 
+std::optional<std::uint16_t> parse_type_index(const std::string& text) {
+  std::uint16_t index = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), index);
+  return error == std::errc() && end == text.data() + text.size() ? std::optional(index)
+                                                                  : std::nullopt;
+}
+
+// `layouts` may be null if all `types` are indices.
+Result<std::vector<std::uint16_t>> resolve_types(const std::vector<std::string>& types,
+                                                 const EventLayouts* layouts) {
+  std::vector<std::uint16_t> indices;
+  for (const std::string& type : types) {
+    if (const std::optional<std::uint16_t> index = parse_type_index(type)) {
+      indices.push_back(*index);
+      continue;
+    }
+    const auto entry = std::ranges::find_if(
+        *layouts, [&](const auto& layout) { return layout.second.name == type; });
+    if (entry == layouts->end()) {
+      return make_error(StatusCode::kInvalidArgument, R"(the match's build has no event type "{}")",
+                        type);
+    }
+    indices.push_back(entry->first);
+  }
+  return indices;
+}
+
+void decode_event(SavedEvent& saved, const EventLayouts& layouts) {
+  if (const auto entry = layouts.find(saved.event.type.index); entry != layouts.end()) {
+    saved.name = entry->second.name;
+    saved.fields = entry->second.decode_payload(saved.event.payload);
+  }
+}
+
 }  // namespace
 
-bool EventReader::Waiter::append_events(const EventPage& source) {
+Result<bool> EventReader::Waiter::append_events(const EventPage& source,
+                                                const EventLayouts* layouts) {
+  const Result<std::vector<std::uint16_t>> indices = resolve_types(types, layouts);
+  TICKWIRE_RETURN_IF_ERROR(indices);
   // The events of a page must all belong to the revision that it names.
   if (has_read && source.result_revision != page.result_revision && page.result_revision != 0) {
     return false;
@@ -32,11 +71,14 @@ bool EventReader::Waiter::append_events(const EventPage& source) {
   page.result_revision = source.result_revision;
   page.may_lack_events = source.may_lack_events;
   for (const SavedEvent& saved : source.events) {
-    if (types.empty() || std::ranges::count(types, saved.event.type) > 0) {
+    if (types.empty() || std::ranges::count(*indices, saved.event.type.index) > 0) {
       if (page.events.size() == limit || byte_count >= EventPageBuilder::kMaxPageBytes) {
         return false;
       }
       page.events.push_back(saved);
+      if (is_decoded) {
+        decode_event(page.events.back(), *layouts);
+      }
       byte_count += EventPageBuilder::count_bytes(saved);
     }
     page.next_sequence = saved.event.sequence + 1;
@@ -53,9 +95,9 @@ void EventReader::Waiter::finish(const Status& status) const {
 
 void EventReader::handle_request(const ReadEventsRequest& request,
                                  Callback<ControlResponse> respond) {
-  if (request.wait_time == 0s && request.types.empty()) {
-    forward_read(request, [first = request.first_sequence,
-                           respond = std::move(respond)](ControlResponse response) {
+  if (request.wait_time == 0s && request.types.empty() && !request.is_decoded) {
+    forward_read(request, [first = request.first_sequence, respond = std::move(respond)](
+                              ControlResponse response, const std::string& /*build*/) {
       if (auto* const page = std::get_if<EventPage>(&response.body)) {
         page->next_sequence = first + page->events.size();
       }
@@ -63,14 +105,23 @@ void EventReader::handle_request(const ReadEventsRequest& request,
     });
     return;
   }
-  const Key key{request.match_id, request.incarnation, request.result_revision,
-                request.first_sequence, request.wait_time > 0s ? 0 : ++last_unshared_id_};
+  const Key key{request.match_id,
+                request.incarnation,
+                request.result_revision,
+                request.first_sequence,
+                request.is_read_only,
+                request.is_decoded ||
+                    !std::ranges::all_of(
+                        request.types,
+                        [](const std::string& type) { return parse_type_index(type).has_value(); }),
+                request.wait_time > 0s ? 0 : ++last_unshared_id_};
   const TimePoint now = context_.get_now();
   if (waiters_.add_waiter(key, {.end_time = now + request.wait_time,
                                 .scan_end_time = now + std::max(request.wait_time, kMaxScanTime),
                                 .respond = std::move(respond),
                                 .limit = request.limit,
                                 .types = request.types,
+                                .is_decoded = request.is_decoded,
                                 .page = {.next_sequence = request.first_sequence}})) {
     start_read(key, 0s);
   }
@@ -82,32 +133,53 @@ void EventReader::start_read(const Key& key, Duration hold_time) {
     return;
   }
   forward_read(
-      {key.match_id, key.sequence, kMaxPageSize, key.incarnation, key.result_revision, hold_time},
+      {key.match_id,
+       key.sequence,
+       kMaxPageSize,
+       key.incarnation,
+       key.result_revision,
+       hold_time,
+       {},
+       false,
+       key.is_read_only},
       std::bind_front(&EventReader::handle_page, this, key, context_.get_now() + hold_time));
 }
 
-void EventReader::forward_read(const ReadEventsRequest& request,
-                               Callback<ControlResponse> respond) {
-  const auto operation = std::make_shared<Operation>(context_, std::move(respond));
+void EventReader::forward_read(const ReadEventsRequest& request, ReadCallback respond) {
+  const auto self = std::make_shared<const Operation*>();
+  const auto operation = std::make_shared<Operation>(
+      context_, [self, respond = std::move(respond)](ControlResponse response) {
+        respond(std::move(response), (*self)->get_build());
+      });
+  *self = operation.get();
   operation->schedule_timeout();
   forward_request(context_, locator_, request, operation);
 }
 
 // `retry_time` paces the reads that nobody holds, such as those of an unresolved match.
-void EventReader::handle_page(const Key& key, TimePoint retry_time,
-                              const ControlResponse& response) {
+void EventReader::handle_page(const Key& key, TimePoint retry_time, const ControlResponse& response,
+                              const std::string& build) {
   const auto* const page = std::get_if<EventPage>(&response.body);
+  const EventLayouts* const layouts = event_types_.find_layouts(build);
+  if (page != nullptr && layouts == nullptr && key.needs_layouts) {
+    event_types_.load_layouts(build, [=, this](const Status& status) {
+      handle_page(key, retry_time, status.is_ok() ? response : ControlResponse{status}, build);
+    });
+    return;
+  }
   const bool is_scanning = page != nullptr && has_successor(*page);
   Key next_key = key;
   next_key.sequence += page != nullptr ? page->events.size() : 0;
   bool is_new_group = false;
   for (auto& [id, waiter] : waiters_.take_group(key)) {
-    const bool can_continue = page != nullptr
-                                  ? waiter.append_events(*page)
-                                  : response.status.get_code() == StatusCode::kUnavailable;
-    if (can_continue &&
-        (is_scanning ? context_.get_now() < waiter.scan_end_time
-                     : waiter.page.events.empty() && !waiters_.has_expired(waiter))) {
+    const Result<bool> can_continue = page != nullptr
+                                          ? waiter.append_events(*page, layouts)
+                                          : response.status.get_code() == StatusCode::kUnavailable;
+    if (!can_continue.is_ok()) {
+      waiter.finish(can_continue.get_status());
+    } else if (*can_continue &&
+               (is_scanning ? context_.get_now() < waiter.scan_end_time
+                            : waiter.page.events.empty() && !waiters_.has_expired(waiter))) {
       is_new_group |= waiters_.return_waiter(next_key, id, std::move(waiter));
     } else {
       waiter.finish(response.status);

@@ -3,6 +3,7 @@
 // their number.
 #pragma once
 
+#include "node/requests/event_type_cache.h"
 #include "node/requests/waiter_table.h"
 
 namespace tickwire {
@@ -23,6 +24,8 @@ class EventReader {
     std::optional<Incarnation> incarnation;
     std::optional<std::uint64_t> result_revision;
     EventSequence sequence = 0;
+    bool is_read_only = false;
+    bool needs_layouts = false;
     std::uint64_t unshared_id = 0;  // A request that does not wait gets reads of its own.
     auto operator<=>(const Key&) const = default;
   };
@@ -31,23 +34,29 @@ class EventReader {
     TimePoint scan_end_time;  // Until then it reads further full pages, even if it does not wait.
     Callback<ControlResponse> respond;
     std::size_t limit = 0;
-    std::vector<EventType> types;
+    std::vector<std::string> types;
+    bool is_decoded = false;
     EventPage page;
     std::size_t byte_count = 0;
     bool has_read = false;
 
     // Returns false if the page can take nothing after `source`.
-    bool append_events(const EventPage& source);
+    Result<bool> append_events(const EventPage& source, const EventLayouts* layouts);
     void finish(const Status& status) const;
   };
 
-  void forward_read(const ReadEventsRequest& request, Callback<ControlResponse> respond);
+  // The second argument is the match's build.
+  using ReadCallback = std::function<void(ControlResponse, const std::string&)>;
+
+  void forward_read(const ReadEventsRequest& request, ReadCallback respond);
   void start_read(const Key& key, Duration hold_time);
-  void handle_page(const Key& key, TimePoint retry_time, const ControlResponse& response);
+  void handle_page(const Key& key, TimePoint retry_time, const ControlResponse& response,
+                   const std::string& build);
 
   ServiceContext& context_;
   MatchLocator& locator_;
   WaiterTable<Key, Waiter> waiters_{context_.scheduler};
+  EventTypeCache event_types_{context_};
   std::uint64_t last_unshared_id_ = 0;
 };
 

@@ -4,6 +4,7 @@
 #include "node/requests/event_page_fetch.h"
 #include "node/requests/results.h"
 #include "node/services/retry_policy.h"
+#include "node/services/token_issuer.h"
 
 namespace tickwire {
 namespace {
@@ -20,13 +21,15 @@ constexpr RetryPolicy kHedgePolicy{.min_delay = 100ms, .max_delay = 400ms};
 
 bool is_queued_for_tick(const ControlRequest& request) {
   return std::holds_alternative<SendCommandRequest>(request) ||
-         std::holds_alternative<KickPlayerRequest>(request);
+         std::holds_alternative<KickPlayerRequest>(request) ||
+         std::holds_alternative<ReserveSeatsRequest>(request);
 }
 
 // False for a request that would have its effect again if it were sent twice.
 bool is_repeatable(const ControlRequest& request) {
   const auto* const command = std::get_if<SendCommandRequest>(&request);
-  return !is_queued_for_tick(request) || (command != nullptr && !command->command_id.empty());
+  return command != nullptr ? !command->command_id.empty()
+                            : !std::holds_alternative<KickPlayerRequest>(request);
 }
 
 std::optional<MatchPhase> get_requested_phase(const ControlRequest& request) {
@@ -51,6 +54,25 @@ std::optional<Incarnation> get_requested_incarnation(const ControlRequest& reque
         }
       },
       request);
+}
+
+ControlResponse issue_roster_tokens(ServiceContext& context, const ReserveSeatsRequest& request,
+                                    const ServeResponse& reply) {
+  const auto* const applied = std::get_if<AppliedTick>(&reply.response.body);
+  if (applied == nullptr || !reply.record) {
+    return {Status(StatusCode::kDataLoss, "the primary's response to a roster is malformed")};
+  }
+  RosterTokens roster;
+  for (const auto& [player_id, player_data] : request.players) {
+    Result<IssuedToken> token =
+        issue_token(context, {request.match_id, player_id, player_data, false, request.lifetime},
+                    *reply.record, reply.schema_hash, applied->tick);
+    if (!token.is_ok()) {
+      return {token.get_status()};
+    }
+    roster.tokens.push_back({player_id, std::move(token->token), token->expiry_time});
+  }
+  return {.body = std::move(roster)};
 }
 
 class Forwarding : public std::enable_shared_from_this<Forwarding> {
@@ -108,6 +130,7 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
       reachable_voters_ = match.reachable_voters;
       call_primary();
     } else if (is_result_request(request_)) {
+      operation_->set_build(match.record.build);
       serve_result_request(context_, request_, match, operation_,
                            bind_method(&Forwarding::start_resolution));
     } else if (match.state == State::kFinished) {
@@ -168,6 +191,7 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
   }
 
   void call_primary() {
+    operation_->set_build(record_.build);
     const auto* const events = std::get_if<ReadEventsRequest>(&request_);
     // The first attempt may go to a cached primary that has failed, and must give up on it quickly.
     if (++attempt_count_ > 1 && events != nullptr) {
@@ -256,7 +280,10 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
       operation_->record_possible_effect();
       query_.incarnation = record_.incarnation;  // No other match with this id may get a repeat.
     }
-    if (outcome == Outcome::kAnswered && is_repeatable(request_)) {
+    if (const auto* const roster = std::get_if<ReserveSeatsRequest>(&request_);
+        roster != nullptr && outcome == Outcome::kAnswered && reply->response.status.is_ok()) {
+      operation_->send_response(issue_roster_tokens(context_, *roster, *reply));
+    } else if (outcome == Outcome::kAnswered && is_repeatable(request_)) {
       operation_->respond_or_retry(bind_method(&Forwarding::start_resolution),
                                    std::move(reply->response));
     } else if (outcome == Outcome::kAnswered) {

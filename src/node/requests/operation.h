@@ -26,12 +26,15 @@ class Operation : public std::enable_shared_from_this<Operation> {
   void record_possible_effect() { may_take_effect_ = true; }
   // For a creation, which finds no match only if the store has just lost its row.
   void forbid_not_found() { is_not_found_forbidden_ = true; }
+  // Of the match that the request has reached.
+  void set_build(std::string build) { build_ = std::move(build); }
   // Does nothing the second time.
   void send_response(ControlResponse response);
   // Schedules `start_attempt` if `response` is kUnavailable, which a backend would also retry.
   void respond_or_retry(std::function<void()> start_attempt, ControlResponse response);
 
   [[nodiscard]] bool is_complete() const { return !respond_; }
+  [[nodiscard]] const std::string& get_build() const { return build_; }
   [[nodiscard]] bool may_take_effect() const { return may_take_effect_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   // Counts from the last extension of the deadline.
@@ -45,6 +48,7 @@ class Operation : public std::enable_shared_from_this<Operation> {
   TimePoint start_time_;
   TimePoint deadline_;
   std::string timeout_cause_ = "neither the store nor a node of the match has answered";
+  std::string build_;
   std::optional<ControlResponse> timeout_response_;
   bool is_not_found_forbidden_ = false;
   bool may_take_effect_ = false;

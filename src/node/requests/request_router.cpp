@@ -70,6 +70,12 @@ void RequestRouter::finish_waits() {
 }
 
 void RequestRouter::start_operation(ControlRequest request, Callback<ControlResponse> respond) {
+  if (const auto* const creation = std::get_if<CreateMatchRequest>(&request);
+      creation != nullptr && !creation->players.empty()) {
+    respond = std::bind_front(&RequestRouter::reserve_seats, this,
+                              ReserveSeatsRequest{"", creation->players, creation->token_lifetime},
+                              std::move(respond));
+  }
   const auto operation = std::make_shared<Operation>(context_, std::move(respond));
   operation->schedule_timeout();
   if (const auto* const matches = std::get_if<ListMatchesRequest>(&request)) {
@@ -82,6 +88,32 @@ void RequestRouter::start_operation(ControlRequest request, Callback<ControlResp
   } else {
     forward_request(context_, locator_, std::move(request), operation);
   }
+}
+
+void RequestRouter::reserve_seats(ReserveSeatsRequest roster,
+                                  const Callback<ControlResponse>& respond,
+                                  ControlResponse response) {
+  const auto* const created = std::get_if<MatchStatus>(&response.body);
+  if (created == nullptr || created->summary.phase == MatchPhase::kEnded ||
+      created->summary.phase == MatchPhase::kAborted) {
+    respond(std::move(response));
+    return;
+  }
+  const auto operation = std::make_shared<Operation>(
+      context_, [respond, status = *created](ControlResponse reply) mutable {
+        if (auto* const tokens = std::get_if<RosterTokens>(&reply.body)) {
+          status.tokens = std::move(tokens->tokens);
+          status.summary.free_seat_count.reset();  // It is from before the reservations.
+          reply.body = std::move(status);
+        }
+        respond(std::move(reply));
+      });
+  operation->record_possible_effect();
+  operation->forbid_not_found();
+  operation->schedule_timeout();
+  roster.match_id = created->summary.match_id;
+  forward_request(context_, locator_, std::move(roster), operation,
+                  created->summary.primary.worker);
 }
 
 void RequestRouter::locate_match(const MatchLocationRequest& request) {

@@ -28,6 +28,9 @@ class RequestRouter {
 
  private:
   void start_operation(ControlRequest request, Callback<ControlResponse> respond);
+  // Continues a creation with players, which has returned `response`.
+  void reserve_seats(ReserveSeatsRequest roster, const Callback<ControlResponse>& respond,
+                     ControlResponse response);
   void locate_match(const MatchLocationRequest& request);
 
   ServiceContext& context_;

@@ -85,13 +85,15 @@ Result<EventPage> make_event_page(const ReadEventsRequest& request, const MatchL
 
 // An acknowledgement without a result_revision covers only what was read, so the store must know
 // of a read whose result can still change.
-void respond_to_read(ServiceContext& context, const MatchLookup& lookup, unsigned read_parts,
-                     ControlResponse response, const Callback<ControlResponse>& respond) {
+void respond_to_read(ServiceContext& context, const MatchLookup& lookup, bool is_read_only,
+                     unsigned read_parts, ControlResponse response,
+                     const Callback<ControlResponse>& respond) {
   const StoredMatch& row = *lookup.match;
   // An unread part already blocks the acknowledgement, so it is safe to leave it set.
   const bool requires_record = (row.read_state & (kHasUnreadResult | kHasUnreadEvents)) == 0 &&
                                (lookup.result.may_lack_events || !row.record.is_final());
-  if (response.status.is_ok() && (requires_record || (row.read_state & read_parts) != 0)) {
+  if (!is_read_only && response.status.is_ok() &&
+      (requires_record || (row.read_state & read_parts) != 0)) {
     context.store.submit(
         StoreRecordRead{row.match_id, row.record.incarnation, row.result_revision, read_parts},
         [response = std::move(response), respond,
@@ -119,8 +121,8 @@ void read_events(ServiceContext& context, const ReadEventsRequest& request, Inca
         }
         const bool has_last_event =
             request.first_sequence + page->events.size() > stored->lookup.result.event_count;
-        respond_to_read(context, stored->lookup, has_last_event ? kHasUnreadEvents : 0,
-                        {.body = *std::move(page)}, respond);
+        respond_to_read(context, stored->lookup, request.is_read_only,
+                        has_last_event ? kHasUnreadEvents : 0, {.body = *std::move(page)}, respond);
       });
 }
 
@@ -185,8 +187,8 @@ void serve_result_request(ServiceContext& context, const ControlRequest& request
                                                        : lookup.get_status()});
                          });
   } else {
-    respond_to_read(context, *match.lookup, kHasUnreadResult,
-                    make_result_response(row, *match.lookup), respond);
+    respond_to_read(context, *match.lookup, std::get<GetResultRequest>(request).is_read_only,
+                    kHasUnreadResult, make_result_response(row, *match.lookup), respond);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "node/services/control.h"
 
+#include <set>
+
 #include "common/error.h"
 #include "common/overloaded.h"
 #include "match/match_id.h"
@@ -26,7 +28,37 @@ Status validate_wait_time(Duration wait_time) {
   return validate_range("wait_s", to_seconds(wait_time), 0, kMaxWaitTime / 1s);
 }
 
+Status validate_token_fields(const std::string& player_id, const std::string& player_data,
+                             Duration lifetime) {
+  TICKWIRE_RETURN_IF_ERROR(validate_identifier("player_id", player_id));
+  TICKWIRE_RETURN_IF_ERROR(validate_range("the size of player_data in bytes", player_data.size(), 0,
+                                          kMaxPlayerDataBytes));
+  return validate_range("the token's lifetime in seconds", to_seconds(lifetime), 1,
+                        kMaxTokenLifetimeSeconds);
+}
+
+Status validate_roster(const std::vector<RosterPlayer>& players, Duration lifetime,
+                       std::size_t max_count) {
+  TICKWIRE_RETURN_IF_ERROR(validate_range("the number of players", players.size(), 1, max_count));
+  std::set<std::string_view> ids;
+  for (const auto& [player_id, player_data] : players) {
+    TICKWIRE_RETURN_IF_ERROR(validate_token_fields(player_id, player_data, lifetime));
+    if (!ids.insert(player_id).second) {
+      return make_error(StatusCode::kInvalidArgument, R"(player_id "{}" repeats)", player_id);
+    }
+  }
+  return {};
+}
+
+Status validate_fields(const ReserveSeatsRequest& request) {
+  return validate_roster(request.players, request.lifetime, kMaxPlayerCount);
+}
+
 Status validate_fields(const CreateMatchRequest& request) {
+  if (!request.players.empty()) {
+    TICKWIRE_RETURN_IF_ERROR(
+        validate_roster(request.players, request.token_lifetime, request.spec.player_capacity));
+  }
   TICKWIRE_RETURN_IF_ERROR(validate_labels(request.spec.labels));
   const std::string& id = request.spec.match_id;
   if (!id.empty()) {
@@ -41,16 +73,12 @@ Status validate_fields(const CreateMatchRequest& request) {
     return make_error(StatusCode::kInvalidArgument,
                       R"(match_id must not be "{}", which HTTP clients remove from a path)", id);
   }
-  return validate_range("the size of the match's settings in bytes", serialize(request).size(), 0,
-                        kMaxSpecBytes);
+  return validate_range("the size of the match's settings in bytes", serialize(request.spec).size(),
+                        0, kMaxSpecBytes);
 }
 
 Status validate_fields(const IssueTokenRequest& request) {
-  TICKWIRE_RETURN_IF_ERROR(validate_identifier("player_id", request.player_id));
-  TICKWIRE_RETURN_IF_ERROR(validate_range("the size of player_data in bytes",
-                                          request.player_data.size(), 0, kMaxPlayerDataBytes));
-  return validate_range("the token's lifetime in seconds", to_seconds(request.lifetime), 1,
-                        kMaxTokenLifetimeSeconds);
+  return validate_token_fields(request.player_id, request.player_data, request.lifetime);
 }
 
 Status validate_fields(const ListMatchesRequest& request) {

@@ -9,7 +9,9 @@
 #include "common/endpoints.h"
 #include "common/serialization.h"
 #include "common/time.h"
+#include "match/event_types.h"
 #include "match/match_spec.h"
+#include "node/services/player_link.h"
 #include "node/services/worker_stats.h"
 #include "replication/match_config.h"
 #include "store/match_queries.h"
@@ -26,11 +28,36 @@ inline constexpr std::size_t kMaxPageSize = 1000;
 inline constexpr Duration kMaxWaitTime = 60s;
 inline constexpr std::size_t kMaxLongPollCount = 4096;  // With a wait time, on one node.
 
+// The node that receives the request issues the tokens, so only it needs `player_data`.
+struct RosterPlayer {
+  std::string player_id;
+  std::string player_data{};
+  TICKWIRE_FIELDS(player_id)
+};
+
+// Returns RosterTokens once the reservations are saved. It reserves a seat for each player that has
+// none, or fails with kFailedPrecondition and reserves nothing.
+struct ReserveSeatsRequest {
+  std::string match_id;
+  std::vector<RosterPlayer> players;
+  Duration lifetime = 60s;  // Of the tokens and the reservations.
+  TICKWIRE_FIELDS(match_id, players, lifetime)
+};
+
+// Returns PlayerList, or kFailedPrecondition unless the match runs.
+struct ListPlayersRequest {
+  std::string match_id;
+  TICKWIRE_FIELDS(match_id)
+};
+
 // Returns MatchStatus. With a `match_id`, the same spec again returns the existing match. Without
 // one, each request creates a match with a generated id.
 struct CreateMatchRequest {
   MatchSpec spec;
-  TICKWIRE_FIELDS(spec)
+  // If there are players, a ReserveSeatsRequest with these two follows the creation.
+  std::vector<RosterPlayer> players{};
+  Duration token_lifetime = 60s;
+  TICKWIRE_FIELDS(spec, players, token_lifetime)
 };
 
 // Returns IssuedToken.
@@ -103,8 +130,11 @@ struct ReadEventsRequest {
   std::optional<Incarnation> incarnation{};
   // Here and below, the request fails with kFailedPrecondition if the result has another revision.
   std::optional<std::uint64_t> result_revision{};
-  Duration wait_time{};            // For the first event of the page.
-  std::vector<EventType> types{};  // Empty selects all. Only the receiving node reads it.
+  Duration wait_time{};  // For the first event of the page.
+  // Only the receiving node reads the following.
+  std::vector<std::string> types{};  // Names or decimal indices. Empty selects all.
+  bool is_decoded = false;
+  bool is_read_only = false;  // The read does not count as one that an acknowledgement covers.
   TICKWIRE_FIELDS(match_id, first_sequence, limit, incarnation, result_revision, wait_time)
 };
 
@@ -112,6 +142,7 @@ struct ReadEventsRequest {
 struct GetResultRequest {
   std::string match_id;
   std::optional<Incarnation> incarnation{};
+  bool is_read_only = false;  // See ReadEventsRequest.
   TICKWIRE_FIELDS(match_id, incarnation)
 };
 
@@ -134,7 +165,7 @@ using ControlRequest =
     std::variant<CreateMatchRequest, IssueTokenRequest, GetMatchRequest, ListMatchesRequest,
                  SendCommandRequest, KickPlayerRequest, EndMatchRequest, ReadEventsRequest,
                  GetResultRequest, AcknowledgeResultRequest, ListWorkersRequest, AbortMatchRequest,
-                 ReadCompletionsRequest>;
+                 ReadCompletionsRequest, ReserveSeatsRequest, ListPlayersRequest>;
 
 // From a record of the match.
 struct MatchSummary {
@@ -184,9 +215,39 @@ struct MatchProgress {
                   start_time, report_time, ready_standby_nodes)
 };
 
+struct RosterToken {
+  std::string player_id;
+  std::string token;  // For Client::connect. A secret of that player.
+  WallTime expiry_time;
+  TICKWIRE_FIELDS(player_id, token, expiry_time)
+};
+
+struct RosterTokens {
+  std::vector<RosterToken> tokens;  // In the order of the request.
+  TICKWIRE_FIELDS(tokens)
+};
+
+struct PlayerStatus {
+  enum class State : std::uint8_t { kReserved, kConnected, kDisconnected };
+
+  std::string player_id;
+  State state = State::kReserved;
+  std::optional<PlayerIndex> seat{};  // A reservation has none yet.
+  bool is_spectator = false;
+  std::optional<PlayerLink> link{};  // If connected.
+  TICKWIRE_FIELDS(player_id, state, seat, is_spectator, link)
+};
+
+struct PlayerList {
+  Tick tick = 0;                        // The list's. A failover can undo it.
+  std::vector<PlayerStatus> players{};  // By seat, and then the reservations.
+  TICKWIRE_FIELDS(tick, players)
+};
+
 struct MatchStatus {
   MatchSummary summary;
   std::optional<MatchProgress> progress;  // Absent if the match is over or its primary is silent.
+  std::vector<RosterToken> tokens{};      // After a creation with players.
   TICKWIRE_FIELDS(summary, progress)
 };
 
@@ -212,6 +273,9 @@ struct AppliedTick {
 struct SavedEvent {
   Event event;
   Audience audience;
+  // For ReadEventsRequest::is_decoded. The receiving node sets them.
+  std::string name{};
+  std::optional<EventValues> fields{};
   TICKWIRE_FIELDS(event.sequence, event.tick, event.type.index, event.payload, audience.kind,
                   audience.target)
 };
@@ -285,7 +349,7 @@ struct WorkerPage {
 struct ControlResponse {
   Status status;
   std::variant<std::monostate, MatchStatus, MatchPage, IssuedToken, AppliedTick, EventPage,
-               MatchResult, WorkerPage, CompletionPage>
+               MatchResult, WorkerPage, CompletionPage, RosterTokens, PlayerList>
       body;
   TICKWIRE_FIELDS(status, body)
 };

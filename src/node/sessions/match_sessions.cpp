@@ -301,6 +301,13 @@ std::size_t MatchSessions::get_session_count() const {
          static_cast<std::size_t>(std::count(sessions.begin(), sessions.end(), nullptr));
 }
 
+std::optional<PlayerLink> MatchSessions::describe_link(PlayerIndex player, TimePoint now) const {
+  const auto sessions = implementation_->table.get_sessions();
+  return player < sessions.size() && sessions[player]
+             ? std::optional(sessions[player]->describe_link(now))
+             : std::nullopt;
+}
+
 std::size_t MatchSessions::count_spectator_sessions() const {
   const auto sessions = implementation_->table.get_sessions();
   std::size_t count = 0;

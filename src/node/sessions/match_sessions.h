@@ -6,6 +6,7 @@
 #include <span>
 
 #include "common/endpoints.h"
+#include "node/services/player_link.h"
 #include "node/sessions/client_gateway.h"
 
 namespace tickwire {
@@ -92,6 +93,8 @@ class MatchSessions {
   // Standby: true if this replica has no validated address for some connected client, or has heard
   // no client for longer than their keep-alive interval.
   [[nodiscard]] bool is_missing_clients(TimePoint now) const;
+  // Primary: has no value for a seat without a session.
+  [[nodiscard]] std::optional<PlayerLink> describe_link(PlayerIndex player, TimePoint now) const;
   [[nodiscard]] std::size_t get_session_count() const;
   [[nodiscard]] std::size_t count_spectator_sessions() const;
   // Returns a sequence number before which every client has acknowledged the events of its

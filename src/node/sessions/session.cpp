@@ -279,6 +279,13 @@ LinkState Session::get_link_state(TimePoint now) const {
   return link_.get_state(context_.get_input_batch_delay(), now);
 }
 
+PlayerLink Session::describe_link(TimePoint now) const {
+  const LinkState state = get_link_state(now);
+  const Tick age = context_.replicated_tick - std::min(snapshot_tick_, context_.replicated_tick);
+  return {state.round_trip_time, state.loss_rate,
+          (snapshot_ticks_ << (age + kMaxTickRate - context_.count_ticks(1s))).count()};
+}
+
 SendPlan Session::plan_tick(const TickHistory& history, TimePoint now) {
   if (!can_send()) {
     return {};
@@ -380,6 +387,7 @@ void Session::send_tick_message(ServerMessage& message, const TickUpdate& update
   message.is_chained = plan.baseline && plan.baseline > plan.acknowledged;
   if (const auto sent = link_.send_snapshot(message, update.snapshot, plan, now)) {
     ++context_.gateway.stats.snapshot_count;
+    (snapshot_ticks_ <<= update.tick - snapshot_tick_).set(0);
     snapshot_tick_ = update.tick;
     policy_.record_snapshot(update.tick, plan, *sent);
   } else {

@@ -1,6 +1,7 @@
 // One client on one replica.
 #pragma once
 
+#include "node/services/player_link.h"
 #include "node/sessions/client_link.h"
 #include "node/sessions/input_buffer.h"
 #include "node/sessions/send_policy.h"
@@ -89,6 +90,7 @@ class Session {
   [[nodiscard]] Duration get_round_trip_time() const {
     return link_.get_estimator().get_round_trip_time();
   }
+  [[nodiscard]] PlayerLink describe_link(TimePoint now) const;
   [[nodiscard]] std::size_t get_datagram_size_index() const {
     return link_.get_path_mtu().get_size_index();
   }
@@ -160,7 +162,8 @@ class Session {
   Tick stall_start_tick_ = 0;  // Valid while `is_client_stalled_`.
   Tick status_tick_ = 0;       // Of the last LinkStatus.
   Tick snapshot_tick_ = 0;
-  Tick list_tick_ = 0;  // Of the last replica list.
+  std::bitset<kMaxTickRate> snapshot_ticks_;  // Bit N is for tick `snapshot_tick_ - N`.
+  Tick list_tick_ = 0;                        // Of the last replica list.
   // The seat's `tick - next_input_sequence` when this replica first saw it. Its growth is the
   // number of ticks that had no input.
   std::int64_t initial_input_offset_;

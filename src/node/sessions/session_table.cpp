@@ -1,6 +1,7 @@
 #include "node/sessions/session_table.h"
 
 #include <algorithm>
+#include <set>
 
 #include "node/sessions/match_sessions.h"
 
@@ -56,6 +57,36 @@ std::optional<PlayerIndex> allocate_seat(const SeatTable& seats, Frame& frame, b
     frame.seat_changes.push_back({.kind = Kind::kLeave, .player = *player});
   }
   return player;
+}
+
+// True if the player `player_id` would take a seat that the seat table or `frame` keeps for
+// another, or if `frame` cancels its reservation.
+bool violates_reservation(const SeatTable& seats, const Frame& frame,
+                          const std::string& player_id) {
+  const auto own = std::ranges::find(frame.reservations, player_id, &SeatReservation::player_id);
+  if (own != frame.reservations.end()) {
+    return own->end_tick == 0;
+  }
+  if (seats.has_reservation(player_id, frame.tick)) {
+    return false;
+  }
+  std::set<std::string_view> new_ids;
+  for (const SeatReservation& reservation : frame.reservations) {
+    new_ids.insert(reservation.player_id);
+  }
+  for (const SeatChange& change : frame.seat_changes) {
+    if (change.kind == Kind::kJoin && !seats.is_spectator(change.player)) {
+      new_ids.insert(change.player_id);
+    }
+  }
+  std::erase_if(new_ids, [&](std::string_view id) {
+    return seats.has_reservation(id, frame.tick) || seats.find_player(id);
+  });
+  return new_ids.size() >= seats.count_free_seats(frame.tick);
+}
+
+bool is_token_revoked(const SeatTable& seats, const TokenClaims& claims) {
+  return seats.find_kick(claims.player_id) > FramePosition{claims.issue_term, claims.issue_tick};
 }
 
 }  // namespace
@@ -289,8 +320,7 @@ DisconnectReason SessionTable::check_token(const JoinRequest& request) const {
   if (context_.seats.is_token_used(request.identity.token_id)) {
     return DisconnectReason::kTokenAlreadyUsed;
   }
-  if (context_.seats.find_kick(request.claims.player_id) >
-      FramePosition{request.claims.issue_term, request.claims.issue_tick}) {
+  if (is_token_revoked(context_.seats, request.claims)) {
     return DisconnectReason::kKicked;
   }
   return context_.seats.is_expiry_evicted(request.claims.expiry_time)
@@ -308,13 +338,18 @@ DisconnectReason SessionTable::check_seat(const JoinRequest& request) const {
     return seats.is_spectator(*seat) == is_spectator ? DisconnectReason::kNone
                                                      : DisconnectReason::kRoleMismatch;
   }
-  const auto reserved_count = std::ranges::count_if(pending_joins_, [&](const PendingJoin& join) {
-    return !join.is_rejoin && join.request.claims.is_spectator == is_spectator;
+  const auto needs_free_seat = [&](const TokenClaims& claims) {
+    return claims.is_spectator ||
+           !seats.has_reservation(claims.player_id, context_.match.get_tick() + 1);
+  };
+  const auto pending_count = std::ranges::count_if(pending_joins_, [&](const PendingJoin& join) {
+    return !join.is_rejoin && join.request.claims.is_spectator == is_spectator &&
+           needs_free_seat(join.request.claims);
   });
   const MatchSpec& spec = context_.match.get_spec();
   const std::size_t free_count = is_spectator ? spec.spectator_capacity - seats.count_spectators()
-                                              : spec.player_capacity - seats.count_players();
-  if (static_cast<std::size_t>(reserved_count) >= free_count) {
+                                              : context_.match.count_free_seats();
+  if (needs_free_seat(request.claims) && static_cast<std::size_t>(pending_count) >= free_count) {
     return DisconnectReason::kMatchFull;
   }
   const JoinFilter& filter = context_.gateway.join_filter;
@@ -364,6 +399,11 @@ void SessionTable::fill_frame(Frame& frame, TimePoint now) {
 void SessionTable::add_joins(Frame& frame) {
   for (auto& [request, is_rejoin, is_considered] : pending_joins_) {
     is_considered = true;
+    if (is_token_revoked(context_.seats, request.claims) ||
+        (!is_rejoin && !request.claims.is_spectator &&
+         violates_reservation(context_.seats, frame, request.claims.player_id))) {
+      continue;
+    }
     const std::optional<PlayerIndex> player =
         is_rejoin ? context_.seats.find_player(request.claims.player_id)
                   : allocate_seat(context_.seats, frame, request.claims.is_spectator);

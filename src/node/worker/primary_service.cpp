@@ -1,10 +1,9 @@
 #include "node/worker/primary_service.h"
 
 #include <list>
-#include <set>
 
 #include "node/services/event_page.h"
-#include "transport/connect_token.h"
+#include "node/services/token_issuer.h"
 
 namespace tickwire {
 namespace {
@@ -39,70 +38,34 @@ MatchStatus get_match_status(const HostedMatch& match, const MatchRunner& runner
                         .ready_standby_nodes = std::move(ready_standby_nodes)}};
 }
 
-struct TokenAddresses {
-  void add_worker(const WorkerEndpoint& worker) {
-    addresses.push_back(worker.client_address);
-    alternate_addresses.push_back(worker.alternate_client_address);
-  }
-
-  std::vector<Address> addresses;
-  std::vector<std::optional<Address>> alternate_addresses;
-};
-
-// Returns the members' addresses. Those from kFirstFallbackAddressIndex on are of the witnesses,
-// which know where the match has moved, and then of other machines.
-TokenAddresses list_token_addresses(const MatchConfig& config, const NodeList::Nodes& nodes) {
-  constexpr std::size_t kMaxAddressCount = kFirstFallbackAddressIndex + 3;
-  TokenAddresses list;
-  std::set<std::string> machines;
-  for (const ReplicaEndpoint& member : get_members(config)) {
-    list.add_worker(member.worker);
-    machines.insert(member.worker.machine);
-  }
-  const auto add_fallback = [&](const WorkerEndpoint& worker) {
-    if (list.addresses.size() < kMaxAddressCount && machines.insert(worker.machine).second) {
-      while (list.addresses.size() < kFirstFallbackAddressIndex) {
-        list.add_worker(config.primary.worker);
-      }
-      list.add_worker(worker);
+PlayerList list_players(MatchRunner& runner, TimePoint now) {
+  using State = PlayerStatus::State;
+  const SeatTable& seats = runner.get_match().get_seat_table();
+  PlayerList list{runner.get_match().get_tick()};
+  for (PlayerIndex player = 0; const Seat& seat : seats.get_seats()) {
+    if (seat.state == SeatState::kConnected) {
+      list.players.push_back({seat.player_id, State::kConnected, player, seats.is_spectator(player),
+                              runner.get_sessions().describe_link(player, now)});
+    } else if (seat.state == SeatState::kDisconnected) {
+      list.players.push_back(
+          {seat.player_id, State::kDisconnected, player, seats.is_spectator(player)});
     }
-  };
-  for (const VoterEndpoint& witness : config.witnesses) {
-    add_fallback(witness.worker);
+    ++player;
   }
-  for (std::size_t offset = 0; offset < nodes.size() && list.addresses.size() < kMaxAddressCount;
-       ++offset) {
-    const NodeRecord& node = *nodes[(config.incarnation % nodes.size() + offset) % nodes.size()];
-    if (node.is_active() && node.can_host_build(config.build)) {
-      add_fallback(node.workers[config.incarnation % node.workers.size()].endpoint);
+  for (const auto& [player_id, end_tick] : seats.get_reservations()) {
+    if (seats.has_reservation(player_id, list.tick + 1)) {
+      list.players.push_back({player_id});
     }
   }
   return list;
 }
 
-ControlResponse issue_token(const IssueTokenRequest& request, const Replica& replica,
-                            WorkerContext& context) {
-  const MatchConfig& config = replica.get_config();
-  const WallTime now = context.io.get_wall_time();
-  const TokenClaims claims{.match_id = request.match_id,
-                           .player_id = request.player_id,
-                           .player_data = request.player_data,
-                           .is_spectator = request.is_spectator,
-                           .build = config.build,
-                           .schema_hash = context.client_schema_hash,
-                           .issue_time = now,
-                           .expiry_time = now + request.lifetime,
-                           .incarnation = config.incarnation,
-                           .issue_term = config.term,
-                           .issue_tick = replica.get_last_tick()};
-  const TokenAddresses list = list_token_addresses(config, context.nodes->get_nodes());
-  Result<std::string> token =
-      issue_connect_token(*context.options.keyring, claims, list.addresses,
-                          context.io.get_entropy(), list.alternate_addresses);
-  if (!token.is_ok()) {
-    return {token.get_status()};
-  }
-  return {.body = IssuedToken{*std::move(token), claims.expiry_time}};
+ControlResponse make_token_response(const IssueTokenRequest& request, const Replica& replica,
+                                    WorkerContext& context) {
+  Result<IssuedToken> token = issue_token(context, request, replica.get_config(),
+                                          context.client_schema_hash, replica.get_last_tick());
+  return token.is_ok() ? ControlResponse{.body = *std::move(token)}
+                       : ControlResponse{token.get_status()};
 }
 
 void read_events(const ReadEventsRequest& request, HostedMatch& match,
@@ -129,10 +92,12 @@ void read_events(const ReadEventsRequest& request, HostedMatch& match,
 }
 
 // Answers a request that changes nothing in a running match.
-void answer_query(const ControlRequest& request, HostedMatch& match, const MatchRunner& runner,
+void answer_query(const ControlRequest& request, HostedMatch& match, MatchRunner& runner,
                   TimePoint now, const Callback<ServeResponse>& respond) {
   if (std::holds_alternative<GetMatchRequest>(request)) {
     respond({Outcome::kAnswered, {.body = get_match_status(match, runner, now)}});
+  } else if (std::holds_alternative<ListPlayersRequest>(request)) {
+    respond({Outcome::kAnswered, {.body = list_players(runner, now)}});
   } else if (const auto* const events = std::get_if<ReadEventsRequest>(&request)) {
     read_events(*events, match, respond);
   } else {
@@ -250,6 +215,16 @@ class RequestServer {
       runner->get_backend_queue().add_request(*command, respond);
     } else if (const auto* const kick = std::get_if<KickPlayerRequest>(&request)) {
       runner->get_backend_queue().add_request(*kick, respond);
+    } else if (const auto* const roster = std::get_if<ReserveSeatsRequest>(&request)) {
+      runner->get_backend_queue().add_request(
+          *roster, [respond, record = replica.get_config(),
+                    schema_hash = context_.client_schema_hash](ServeResponse response) {
+            if (response.outcome == Outcome::kAnswered) {
+              response.record = record;
+              response.schema_hash = schema_hash;
+            }
+            respond(std::move(response));
+          });
     } else if (std::holds_alternative<EndMatchRequest>(request)) {
       runner->get_backend_queue().request_end();
       respond(make_unanswered_response(&match, Outcome::kFinishing));
@@ -303,7 +278,7 @@ class RequestServer {
     const auto answer = [=, this, &match](bool is_confirmed) {
       respond(is_confirmed && may_resume()
                   ? ServeResponse{Outcome::kAnswered,
-                                  issue_token(request, match.get_replica(), context_)}
+                                  make_token_response(request, match.get_replica(), context_)}
                   : make_unanswered_response(&match, Outcome::kNotPrimary));
     };
     may_resume() ? match.confirm_record(answer) : answer(false);

@@ -64,7 +64,9 @@ Status load_credential_file(const std::filesystem::path& path,
 
 }  // namespace
 
-std::string_view to_string(ApiRole role) { return role == ApiRole::kAdmin ? "admin" : "issuer"; }
+std::string_view to_string(ApiRole role) {
+  return std::array{"admin", "issuer", "reader"}.at(static_cast<std::size_t>(role));
+}
 
 bool ApiCredentials::accepts_credential(ApiRole role, std::string_view credential) const {
   return std::ranges::any_of(get_list(role), [&](const std::string& known) {
@@ -121,17 +123,24 @@ Result<ApiCredentials> load_api_credentials(const std::filesystem::path& directo
       load_credential_file(get_credential_path(directory, ApiRole::kAdmin), credentials.admin));
   TICKWIRE_RETURN_IF_ERROR(
       load_credential_file(get_credential_path(directory, ApiRole::kIssuer), credentials.issuer));
-  if (credentials.admin.empty() && credentials.issuer.empty()) {
+  TICKWIRE_RETURN_IF_ERROR(
+      load_credential_file(get_credential_path(directory, ApiRole::kReader), credentials.reader));
+  if (credentials.admin.empty() && credentials.issuer.empty() && credentials.reader.empty()) {
     return make_error(StatusCode::kInvalidArgument,
-                      "the key directory {} has no credential in admin.credentials or "
-                      "issuer.credentials",
+                      "the key directory {} has no credential in admin.credentials, "
+                      "issuer.credentials or reader.credentials",
                       directory.string());
   }
-  if (std::ranges::find_first_of(credentials.admin, credentials.issuer) !=
-      credentials.admin.end()) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "admin.credentials and issuer.credentials in {} share a credential",
-                      directory.string());
+  for (const ApiRole role : kApiRoles) {
+    const std::vector<std::string>& list = credentials.get_list(role);
+    for (const ApiRole other : kApiRoles) {
+      if (role < other &&
+          std::ranges::find_first_of(list, credentials.get_list(other)) != list.end()) {
+        return make_error(StatusCode::kInvalidArgument,
+                          "{}.credentials and {}.credentials in {} share a credential",
+                          to_string(role), to_string(other), directory.string());
+      }
+    }
   }
   return credentials;
 }

@@ -2,8 +2,10 @@
 //   cluster.keys         the Keyring
 //   admin.credentials    bearer credentials of the HTTP API, one per line; several while rotating
 //   issuer.credentials
+//   reader.credentials   optional
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -12,19 +14,22 @@
 
 namespace tickwire {
 
-// The issuer role issues connect tokens, and the admin role does everything else.
-enum class ApiRole : std::uint8_t { kAdmin, kIssuer };
+// The issuer role issues connect tokens, and the admin role does everything else. The reader role
+// does the part of that which only reads.
+enum class ApiRole : std::uint8_t { kAdmin, kIssuer, kReader };
+inline constexpr std::array kApiRoles{ApiRole::kAdmin, ApiRole::kIssuer, ApiRole::kReader};
 
-// Returns "admin" or "issuer".
+// Returns "admin", "issuer" or "reader".
 std::string_view to_string(ApiRole role);
 
 // A client sends the last credential of a role, and a node accepts each.
 struct ApiCredentials {
   std::vector<std::string> admin;
   std::vector<std::string> issuer;
+  std::vector<std::string> reader{};
 
   [[nodiscard]] const std::vector<std::string>& get_list(ApiRole role) const {
-    return role == ApiRole::kAdmin ? admin : issuer;
+    return *std::array{&admin, &issuer, &reader}.at(static_cast<std::size_t>(role));
   }
   [[nodiscard]] bool accepts_credential(ApiRole role, std::string_view credential) const;
 };
@@ -37,7 +42,7 @@ Status generate_key_directory_if_missing(const std::filesystem::path& directory)
 Result<Keyring> load_keyring(const std::filesystem::path& directory);
 Status save_keyring(const std::filesystem::path& directory, const Keyring& keyring);
 
-// A role whose file is missing has no credential, but one of the two files must exist.
+// A role whose file is missing has no credential, but one of the files must exist.
 Result<ApiCredentials> load_api_credentials(const std::filesystem::path& directory);
 Status save_api_credentials(const std::filesystem::path& directory, ApiRole role,
                             const std::vector<std::string>& credentials);

@@ -1,5 +1,6 @@
 #include "runtime/game/game_file.h"
 
+#include "match/event_types.h"
 #include "match/game_exception.h"
 #include "runtime/game/viewer_masks.h"
 #include "runtime/system/system.h"
@@ -29,8 +30,13 @@ class GameFileReader {
     file_.relevance_radius = read_number_or_parameter<double>(root, "relevance_radius", kMaxNumber);
     read_tables(root, "types", &GameFileReader::read_type);
     read_tables(root, "inputs", &GameFileReader::read_input);
-    for (std::string& name : read_strings(root, "events")) {
-      schema_.add_event(std::move(name));
+    if (const toml::node* const events = root.find_node("events");
+        events != nullptr && events->is_array_of_tables()) {
+      read_tables(root, "events", &GameFileReader::read_event);
+    } else {
+      for (std::string& name : read_strings(root, "events")) {
+        schema_.add_event(std::move(name));
+      }
     }
     root.check_status(schema_.validate(), "events");
     root.reject_unknown_keys();
@@ -101,6 +107,17 @@ class GameFileReader {
     Value value = 0;
     table.visit_number(key, value, 0, max);
     return static_cast<double>(value);
+  }
+
+  void read_event(TomlTableReader& table) {
+    std::string name = read_required_text(table, "name");
+    read_tables(table, "fields", &GameFileReader::read_event_field);
+    schema_.add_event(std::move(name), std::exchange(event_fields_, {}));
+  }
+
+  void read_event_field(TomlTableReader& table) {
+    EventField& field = event_fields_.emplace_back(EventField{read_required_text(table, "name")});
+    table.visit_choice("kind", field.kind, kEventFieldKindNames);
   }
 
   void read_parameter(TomlTableReader& table) {
@@ -240,7 +257,8 @@ class GameFileReader {
   GameFile& file_;
   ErrorSink errors_;
   Schema schema_;
-  TypeId type_;  // The one that is being read.
+  std::vector<EventField> event_fields_;  // Of the event that is being read.
+  TypeId type_;                           // The one that is being read.
 };
 
 // Stands for the game outside its own process.

@@ -25,6 +25,9 @@ HttpCall ApiClient::make_control_call(const std::string& api_url,
                                       const ControlRequest& request) const {
   HttpCall call =
       complete_call(api_url, get_control_route(request).role, encode_control_request(request));
+  if (needs_issuer_header(request) && !options_.credentials.issuer.empty()) {
+    call.headers.push_back(std::string(kIssuerHeader) + ": " + options_.credentials.issuer.back());
+  }
   call.timeout += get_wait_time(request);
   if (std::holds_alternative<CreateMatchRequest>(request)) {
     call.timeout += kMaxCreationTime;
@@ -34,13 +37,17 @@ HttpCall ApiClient::make_control_call(const std::string& api_url,
 
 HttpReply ApiClient::call_node(const std::string& api_url, const std::string& method,
                                const std::string& path) {
-  return http_client_.call(
-      complete_call(api_url, ApiRole::kAdmin, {.method = method, .url = path}));
+  return http_client_.call(complete_call(api_url,
+                                         method == "GET" ? ApiRole::kReader : ApiRole::kAdmin,
+                                         {.method = method, .url = path}));
 }
 
 HttpCall ApiClient::complete_call(const std::string& api_url, ApiRole role, HttpCall call) const {
   call.url = api_url.substr(0, api_url.find_last_not_of('/') + 1) + call.url;
   call.timeout = options_.timeout;
+  if (role == ApiRole::kReader && !options_.credentials.admin.empty()) {
+    role = ApiRole::kAdmin;
+  }
   if (const auto& credentials = options_.credentials.get_list(role); !credentials.empty()) {
     call.headers.push_back("Authorization: Bearer " + credentials.back());
   }

@@ -92,22 +92,26 @@ Result<Json> read_request_fields(const ControlRoute& route, const HttpRequest& r
 
 std::span<const ControlRoute> get_control_routes() {
   constexpr ApiRole kAdmin = ApiRole::kAdmin;
+  constexpr ApiRole kReader = ApiRole::kReader;
   static const std::vector<ControlRoute> routes{
       {"POST", "/v1/matches", kAdmin, CreateMatchRequest(), MatchStatus()},
-      {"GET", "/v1/matches", kAdmin, ListMatchesRequest(), MatchPage()},
-      {"GET", "/v1/matches/{match_id}", kAdmin, GetMatchRequest(), MatchStatus()},
+      {"GET", "/v1/matches", kReader, ListMatchesRequest(), MatchPage()},
+      {"GET", "/v1/matches/{match_id}", kReader, GetMatchRequest(), MatchStatus()},
       {"POST", "/v1/matches/{match_id}/tokens", ApiRole::kIssuer, IssueTokenRequest(),
        IssuedToken()},
+      {"POST", "/v1/matches/{match_id}/roster", ApiRole::kIssuer, ReserveSeatsRequest(),
+       RosterTokens()},
+      {"GET", "/v1/matches/{match_id}/players", kReader, ListPlayersRequest(), PlayerList()},
       {"POST", "/v1/matches/{match_id}/commands", kAdmin, SendCommandRequest(), AppliedTick()},
       {"POST", "/v1/matches/{match_id}/kick", kAdmin, KickPlayerRequest(), AppliedTick()},
       {"POST", "/v1/matches/{match_id}/end", kAdmin, EndMatchRequest(), AppliedTick()},
       {"POST", "/v1/matches/{match_id}/abort", kAdmin, AbortMatchRequest(), AppliedTick()},
-      {"GET", "/v1/matches/{match_id}/events", kAdmin, ReadEventsRequest(), EventPage()},
-      {"GET", "/v1/matches/{match_id}/result", kAdmin, GetResultRequest(), MatchResult()},
+      {"GET", "/v1/matches/{match_id}/events", kReader, ReadEventsRequest(), EventPage()},
+      {"GET", "/v1/matches/{match_id}/result", kReader, GetResultRequest(), MatchResult()},
       {"POST", "/v1/matches/{match_id}/result/acknowledge", kAdmin, AcknowledgeResultRequest(),
        std::monostate()},
-      {"GET", "/v1/completions", kAdmin, ReadCompletionsRequest(), CompletionPage()},
-      {"GET", "/v1/workers", kAdmin, ListWorkersRequest(), WorkerPage()},
+      {"GET", "/v1/completions", kReader, ReadCompletionsRequest(), CompletionPage()},
+      {"GET", "/v1/workers", kReader, ListWorkersRequest(), WorkerPage()},
   };
   return routes;
 }
@@ -119,6 +123,11 @@ const ControlRoute& get_control_route(const ControlRequest& request) {
   });
   check(route != routes.end(), "a ControlRequest has no ControlRoute");
   return *route;
+}
+
+bool needs_issuer_header(const ControlRequest& request) {
+  const auto* const creation = std::get_if<CreateMatchRequest>(&request);
+  return creation != nullptr && !creation->players.empty();
 }
 
 // Runs before the credential is checked, so its cost must not grow with the number of segments.

@@ -26,6 +26,10 @@ struct ControlRoute {
 std::span<const ControlRoute> get_control_routes();
 const ControlRoute& get_control_route(const ControlRequest& request);
 
+// True for a request that needs the admin's role and issues tokens too. It has the issuer's
+// credential in kIssuerHeader.
+bool needs_issuer_header(const ControlRequest& request);
+
 // Returns the match id in `path` (empty if the pattern has none), or nullopt if it does not match.
 std::optional<std::string> match_path(std::string_view pattern, std::string_view path);
 

@@ -12,7 +12,8 @@ inline const std::vector<std::string>& get_phase_names() {
 }
 
 template <class Value>
-  requires std::same_as<Value, EndMatchRequest> || std::same_as<Value, std::monostate>
+  requires std::same_as<Value, EndMatchRequest> || std::same_as<Value, ListPlayersRequest> ||
+           std::same_as<Value, std::monostate>
 void map_fields(JsonMapper& /*mapper*/, Value& /*value*/) {}
 
 template <class Request>
@@ -30,6 +31,16 @@ inline void map_fields(JsonMapper& mapper, AbortMatchRequest& request) {
   mapper.map("reason", request.reason);
 }
 
+inline void map_fields(JsonMapper& mapper, RosterPlayer& player) {
+  mapper.map_required("player_id", player.player_id);
+  mapper.map_bytes("player_data", player.player_data);
+}
+
+inline void map_fields(JsonMapper& mapper, ReserveSeatsRequest& request) {
+  mapper.map_required("players", request.players);
+  mapper.map_seconds("lifetime_s", request.lifetime);
+}
+
 inline void map_fields(JsonMapper& mapper, CreateMatchRequest& request) {
   MatchSpec& spec = request.spec;
   mapper.map_optional_text("match_id", spec.match_id);
@@ -42,6 +53,9 @@ inline void map_fields(JsonMapper& mapper, CreateMatchRequest& request) {
   mapper.map("max_downlink_kbit_s", spec.max_downlink_kbit_s);
   mapper.map("parameters", spec.parameters);
   mapper.map("labels", spec.labels);
+  mapper.map("has_seat_events", spec.has_seat_events);
+  mapper.map("players", request.players);
+  mapper.map_seconds("token_lifetime_s", request.token_lifetime);
   mapper.map("allows_fault_injection", spec.allows_fault_injection);
 }
 
@@ -85,7 +99,8 @@ inline void map_fields(JsonMapper& mapper, ReadEventsRequest& request) {
   mapper.map_id("incarnation", request.incarnation);
   mapper.map("result_revision", request.result_revision);
   mapper.map_seconds("wait_s", request.wait_time);
-  map_type_filter(mapper, "types", request.types);
+  mapper.map_list("types", request.types);
+  mapper.map("is_decoded", request.is_decoded);
 }
 
 inline void map_fields(JsonMapper& mapper, ListWorkersRequest& request) {
@@ -170,9 +185,46 @@ inline void map_fields(JsonMapper& mapper, MatchProgress& progress) {
   mapper.map("ready_standby_nodes", progress.ready_standby_nodes);
 }
 
+inline void map_fields(JsonMapper& mapper, RosterToken& token) {
+  mapper.map_required("player_id", token.player_id);
+  mapper.map_required("token", token.token);
+  mapper.map_seconds("expiry_unix_time_s", token.expiry_time);
+}
+
+inline void map_fields(JsonMapper& mapper, RosterTokens& roster) {
+  mapper.map_required("tokens", roster.tokens);
+}
+
+inline void map_fields(JsonMapper& mapper, PlayerLink& link) {
+  mapper.map_seconds("round_trip_s", link.round_trip_time);
+  mapper.map("loss_rate", link.loss_rate);
+  mapper.map("snapshot_rate", link.snapshot_rate);
+}
+
+inline const std::vector<std::string>& get_player_state_names() {
+  static const std::vector<std::string> names{"reserved", "connected", "disconnected"};
+  return names;
+}
+
+inline void map_fields(JsonMapper& mapper, PlayerStatus& player) {
+  mapper.map_required("player_id", player.player_id);
+  mapper.map_enum("state", player.state, get_player_state_names());
+  mapper.map("seat", player.seat);
+  mapper.map("is_spectator", player.is_spectator);
+  mapper.map("link", player.link);
+}
+
+inline void map_fields(JsonMapper& mapper, PlayerList& list) {
+  mapper.map("tick", list.tick);
+  mapper.map_required("players", list.players);
+}
+
 inline void map_fields(JsonMapper& mapper, MatchStatus& status) {
   map_fields(mapper, status.summary);
   mapper.map("progress", status.progress);
+  if (!mapper.is_writing() || !status.tokens.empty()) {
+    mapper.map("tokens", status.tokens);
+  }
 }
 
 inline void map_fields(JsonMapper& mapper, MatchPage& page) {
@@ -205,6 +257,10 @@ inline void map_fields(JsonMapper& mapper, SavedEvent& saved) {
   const ByteSpan payload_bytes = to_byte_span(payload);
   saved.event.payload.assign(payload_bytes.begin(), payload_bytes.end());
   mapper.map("audience", saved.audience);
+  if (!mapper.is_writing() || !saved.name.empty()) {
+    mapper.map("name", saved.name);
+    mapper.map("fields", saved.fields);
+  }
 }
 
 inline void map_fields(JsonMapper& mapper, EventPage& page) {

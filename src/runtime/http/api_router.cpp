@@ -33,21 +33,53 @@ Status validate_empty_request(const HttpRequest& request) {
 
 }  // namespace
 
-ApiRouter::ApiRouter(ApiCredentials credentials, const ControlHandler& control_handler,
-                     Observer observer)
-    : observer_(std::move(observer)), credentials_(std::move(credentials)) {
+ApiRouter::ApiRouter(ApiCredentials credentials, ControlHandler control_handler, Observer observer)
+    : control_handler_(std::move(control_handler)),
+      observer_(std::move(observer)),
+      credentials_(std::move(credentials)) {
   for (const ControlRoute& route : get_control_routes()) {
-    const auto handler = [&route, control_handler](const HttpRequest& http_request,
-                                                   HttpResponder responder) {
-      Result<ControlRequest> request = decode_control_request(route, http_request);
-      if (request.is_ok()) {
-        control_handler(std::move(*request), std::move(responder));
-      } else {
-        responder(make_error_response(request.get_status()));
-      }
-    };
-    routes_.push_back({route.method, route.path, route.role, handler});
+    routes_.push_back(
+        {route.method, route.path, route.role,
+         std::bind_front(&ApiRouter::handle_control_request, this, std::cref(route))});
   }
+}
+
+void ApiRouter::handle_control_request(const ControlRoute& route, const HttpRequest& http_request,
+                                       HttpResponder responder) const {
+  Result<ControlRequest> request = decode_control_request(route, http_request);
+  if (!request.is_ok()) {
+    responder(make_error_response(request.get_status()));
+    return;
+  }
+  if (needs_issuer_header(*request) &&
+      find_role(http_request.issuer_credential) != ApiRole::kIssuer) {
+    responder(make_error_response(
+        make_error(StatusCode::kUnauthenticated,
+                   "a creation with players issues tokens, so it also requires the header \"{}: "
+                   "CREDENTIAL\" with a line of issuer.credentials",
+                   kIssuerHeader),
+        403));
+    return;
+  }
+  std::visit(
+      [&](auto& fields) {
+        if constexpr (requires { fields.is_read_only; }) {
+          fields.is_read_only =
+              find_role(get_bearer_credential(http_request.authorization)) != ApiRole::kAdmin;
+        }
+      },
+      *request);
+  control_handler_(std::move(*request), std::move(responder));
+}
+
+std::optional<ApiRole> ApiRouter::find_role(std::string_view credential) const {
+  const std::scoped_lock lock(credentials_mutex_);
+  for (const ApiRole role : kApiRoles) {
+    if (credentials_.accepts_credential(role, credential)) {
+      return role;
+    }
+  }
+  return std::nullopt;
 }
 
 void ApiRouter::add_route(std::string method, std::string path, std::optional<ApiRole> role,
@@ -114,11 +146,11 @@ HttpResponse ApiRouter::make_no_route_response(const HttpRequest& request) const
 
 std::optional<HttpResponse> ApiRouter::find_refusal(const Route& route,
                                                     const HttpRequest& request) const {
-  const std::scoped_lock lock(credentials_mutex_);
   const std::string credential = get_bearer_credential(request.authorization);
-  if (route.role && !credentials_.accepts_credential(*route.role, credential)) {
-    const bool has_other_role = credentials_.accepts_credential(ApiRole::kAdmin, credential) ||
-                                credentials_.accepts_credential(ApiRole::kIssuer, credential);
+  if (const std::optional<ApiRole> role = find_role(credential);
+      route.role && role != route.role &&
+      !(route.role == ApiRole::kReader && role == ApiRole::kAdmin)) {
+    const bool has_other_role = role.has_value();
     std::string_view cause = "the request has no credential";
     if (!credential.empty()) {
       cause = has_other_role ? "the credential belongs to the other role"
@@ -129,7 +161,9 @@ std::optional<HttpResponse> ApiRouter::find_refusal(const Route& route,
             StatusCode::kUnauthenticated,
             "{}; this operation requires the header \"Authorization: Bearer CREDENTIAL\" with "
             "a line of {}.credentials",
-            cause, to_string(*route.role)),
+            cause,
+            route.role == ApiRole::kReader ? "reader.credentials or admin"
+                                           : to_string(*route.role)),
         has_other_role ? 403 : 401);
   }
   if (request.is_body_too_large) {

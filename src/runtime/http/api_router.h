@@ -16,7 +16,7 @@ class ApiRouter {
   using Observer = std::function<void(const std::string& route, int status_code, Duration latency)>;
 
   // Starts with a route for every ControlRequest.
-  ApiRouter(ApiCredentials credentials, const ControlHandler& control_handler, Observer observer);
+  ApiRouter(ApiCredentials credentials, ControlHandler control_handler, Observer observer);
 
   // Adds a route that needs no credential unless `role` is given.
   void add_route(std::string method, std::string path, std::optional<ApiRole> role,
@@ -34,11 +34,15 @@ class ApiRouter {
   };
 
   [[nodiscard]] HttpResponse make_no_route_response(const HttpRequest& request) const;
+  [[nodiscard]] std::optional<ApiRole> find_role(std::string_view credential) const;
+  void handle_control_request(const ControlRoute& route, const HttpRequest& http_request,
+                              HttpResponder responder) const;
   // Returns nullopt if the request may proceed.
   [[nodiscard]] std::optional<HttpResponse> find_refusal(const Route& route,
                                                          const HttpRequest& request) const;
 
   std::vector<Route> routes_;
+  ControlHandler control_handler_;
   Observer observer_;
   mutable std::mutex credentials_mutex_;
   ApiCredentials credentials_;

@@ -93,7 +93,8 @@ std::string decode_path(std::string_view path) {
 HttpRequest read_request_head(MHD_Connection* connection, const char* method, const char* path) {
   HttpRequest request{.method = method,
                       .path = decode_path(path),
-                      .authorization = get_header(connection, "Authorization")};
+                      .authorization = get_header(connection, "Authorization"),
+                      .issuer_credential = get_header(connection, kIssuerHeader)};
   const auto add_parameter = [](void* output, MHD_ValueKind, const char* key, const char* value) {
     static_cast<HttpRequest*>(output)->query.emplace(
         decode_url_component(key), decode_url_component(value == nullptr ? "" : value));

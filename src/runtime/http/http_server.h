@@ -16,6 +16,7 @@ struct MHD_Daemon;
 namespace tickwire {
 
 inline constexpr std::size_t kMaxRequestBodyBytes = 65536;
+inline constexpr const char* kIssuerHeader = "Tickwire-Issuer";
 
 struct HttpRequest {
   std::string method;
@@ -23,7 +24,8 @@ struct HttpRequest {
   std::multimap<std::string, std::string> query;
   std::string authorization;
   std::string body;
-  bool is_body_too_large = false;  // Over kMaxRequestBodyBytes; `body` is then incomplete.
+  bool is_body_too_large = false;   // Over kMaxRequestBodyBytes; `body` is then incomplete.
+  std::string issuer_credential{};  // From kIssuerHeader.
 };
 
 struct HttpResponse {

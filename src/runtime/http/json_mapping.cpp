@@ -192,6 +192,33 @@ void JsonMapper::read_value(const std::string& label, const Json& json, TextMap&
   }
 }
 
+Json JsonMapper::write_value(EventValues& values) {
+  Json object = Json::object();
+  for (const auto& entry : values) {
+    std::visit([&](const auto& value) { object[entry.first] = value; }, entry.second);
+  }
+  return object;
+}
+
+// JSON has null in place of a number that is not finite.
+void JsonMapper::read_value(const std::string& label, const Json& json, EventValues& values) {
+  if (!json.is_object()) {
+    fail(label, "an object", json);
+    return;
+  }
+  for (const auto& [name, value] : json.items()) {
+    if (value.is_string()) {
+      values.emplace_back(name, value.get<std::string>());
+    } else if (value.is_number_unsigned()) {
+      values.emplace_back(name, value.get<std::uint64_t>());
+    } else if (value.is_number_integer()) {
+      values.emplace_back(name, value.get<std::int64_t>());
+    } else {
+      values.emplace_back(name, value.is_number() ? value.get<double>() : std::nan(""));
+    }
+  }
+}
+
 Json JsonMapper::parse_query_value(const Json& field) const {
   if (mode_ != Mode::kReadQuery || !field.is_string()) {
     return field;

@@ -14,6 +14,7 @@
 
 #include "common/error.h"
 #include "common/time.h"
+#include "match/event_types.h"
 #include "tickwire/address.h"
 #include "tickwire/parameters.h"
 
@@ -153,6 +154,7 @@ class JsonMapper {
   static Json write_value(Address& address) { return to_string(address); }
   static Json write_value(ParameterValues& values);
   static Json write_value(TextMap& values) { return values; }
+  static Json write_value(EventValues& values);
 
   template <class Value>
   void read_value(const std::string& label, const Json& json, Value& value) {
@@ -193,6 +195,7 @@ class JsonMapper {
   void read_value(const std::string& label, const Json& json, Address& value);
   void read_value(const std::string& label, const Json& json, ParameterValues& values);
   void read_value(const std::string& label, const Json& json, TextMap& values);
+  void read_value(const std::string& label, const Json& json, EventValues& values);
   // Returns the value that a query's text stands for, and any other `field` unchanged.
   [[nodiscard]] Json parse_query_value(const Json& field) const;
   // Returns 0 after an error.

@@ -75,17 +75,4 @@ void map_label_filter(JsonMapper& mapper, const std::string& name, MatchLabels& 
   }
 }
 
-void map_type_filter(JsonMapper& mapper, const std::string& name, std::vector<EventType>& types) {
-  std::vector<std::string> elements;
-  for (const EventType type : std::exchange(types, {})) {
-    elements.push_back(std::to_string(type.index));
-  }
-  mapper.map_list(name, elements);
-  for (const std::string& element : elements) {
-    if (!parse_integer(element, types.emplace_back().index)) {
-      mapper.reject_field(name, "indices of event types, separated by commas", element);
-    }
-  }
-}
-
 }  // namespace tickwire

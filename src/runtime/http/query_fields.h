@@ -15,6 +15,5 @@ namespace tickwire {
 
 void map_feed_cursor(JsonMapper& mapper, const std::string& name, FeedCursor& cursor);
 void map_label_filter(JsonMapper& mapper, const std::string& name, MatchLabels& labels);
-void map_type_filter(JsonMapper& mapper, const std::string& name, std::vector<EventType>& types);
 
 }  // namespace tickwire

@@ -289,7 +289,7 @@ void NodeProcess::add_node_routes() {
     return HttpResponse{.headers = {{"Content-Type", "text/plain; version=0.0.4"}},
                         .body = monitor_.get_metrics().format_text()};
   });
-  router_->add_route("GET", "/v1/node", ApiRole::kAdmin,
+  router_->add_route("GET", "/v1/node", ApiRole::kReader,
                      [this] { return make_json_response(describe_node()); });
   for (const auto& route : {std::pair("/v1/node/cordon", NodeMode::kCordoned),
                             std::pair("/v1/node/drain", NodeMode::kDraining)}) {

@@ -1,0 +1,25 @@
+// The event types of every build. The store keeps them, so that they outlive the build's nodes.
+#pragma once
+
+#include "match/event_types.h"
+#include "node/services/service_context.h"
+
+namespace tickwire {
+
+class EventTypeCache {
+ public:
+  // Writes this node's types to the store, and repeats that for the case of a restore.
+  explicit EventTypeCache(ServiceContext& context);
+
+  // Returns null unless `load_layouts` has succeeded for `build`, or it is this node's.
+  [[nodiscard]] const EventLayouts* find_layouts(const std::string& build) const;
+  void load_layouts(const std::string& build, Callback<Status> callback);
+
+ private:
+  void publish_layouts();
+
+  ServiceContext& context_;
+  std::map<std::string, EventLayouts> layouts_by_build_;
+};
+
+}  // namespace tickwire
