@@ -59,29 +59,6 @@ class PrimaryMonitor {
   bool is_gone_ = false;
 };
 
-// Counts a replica's handovers that did not end the clients' probes, as when their own network is
-// at fault. Each doubles the time for which probes must last before the next one.
-class ProbeBackoff {
- public:
-  // Call while most clients probe any standby of the match.
-  void record_probe(TimePoint now) {
-    handover_count_ = probe_time_ < now - kResetTime ? 0 : handover_count_;
-    probe_time_ = now;
-  }
-  void record_handover() { handover_count_ = std::min(handover_count_ + 1, kMaxExponent); }
-
-  [[nodiscard]] Duration scale(Duration duration) const {
-    return duration * (1 << handover_count_);
-  }
-
- private:
-  static constexpr Duration kResetTime = 2s;
-  static constexpr int kMaxExponent = 5;
-
-  int handover_count_ = 0;
-  TimePoint probe_time_ = TimePoint::min();
-};
-
 // Tracks for how long frames with events have waited for a watermark. With several such frames it
 // may underestimate, but it grows without bound while the watermark is stuck.
 class EventBacklog {

@@ -183,7 +183,6 @@ void Follower::update_liveness(TimePoint now) {
 void Follower::update(bool is_awaited, TimePoint now) {
   is_awaited_ = is_awaited;
   update_liveness(now);
-  detect_blocking(now);
   if (phase_ != Phase::kStreaming) {
     update_seeding(now);
   }
@@ -193,23 +192,11 @@ void Follower::update(bool is_awaited, TimePoint now) {
   }
 }
 
-// An only standby never reports that it lags, because the primary stops ticking before kMaxLag.
-// The backlog must last as long as a standby waits for a stalled primary, so that the standby acts
-// first if the primary's link is the cause. With few peers, a congested one looks like a local
-// cause, so that evidence only doubles the wait. A standby that has sealed itself has acted.
-void Follower::detect_blocking(TimePoint now) {
-  const Duration timeout = kStallTimeoutFactor * state_->options.failure_timeout;
+// A standby that has sealed itself has acted before the planner.
+bool Follower::is_blocking() const {
   const auto& standbys = state_->config.standbys;
-  const bool is_only_standby = standbys.size() == 1 && standbys.front().id == endpoint_.id;
-  const bool has_backlog =
-      is_only_standby && progress_.ack_time &&
-      progress_.held_tick + state_->count_ticks(timeout) <= state_->log.get_last_tick();
-  backlog_start_time_ =
-      has_backlog ? std::optional(backlog_start_time_.value_or(now)) : std::nullopt;
-  const bool is_local_cause_likely = state_->rank.is_slow || state_->host.has_local_queue();
-  is_blocking_ = (is_only_standby && is_sealed_with_backlog()) ||
-                 (has_backlog && (is_blocking_ || now - *backlog_start_time_ >=
-                                                      (is_local_cause_likely ? 2 : 1) * timeout));
+  return standbys.size() == 1 && standbys.front().id == endpoint_.id &&
+         (is_too_slow_ || is_sealed_with_backlog());
 }
 
 // A pause or a short outage leaves a smaller backlog, because unanswered frames stop the ticks. If

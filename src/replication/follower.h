@@ -52,6 +52,8 @@ class Follower {
   void handle_seed_status(const SeedStatus& status, TimePoint now);
   // Spaces the probes by a failure timeout, which leaves a throttled link to other messages.
   void set_probes_reduced(bool are_reduced) { are_probes_reduced_ = are_reduced; }
+  // See MovePlan::replaces_standby.
+  void set_too_slow(bool is_too_slow) { is_too_slow_ = is_too_slow; }
   void set_gone() { liveness_ = PeerLiveness::kTerminated; }
   void set_listing_time(TimePoint time) { listing_time_ = time; }
   void record_takeover_query(TimePoint now) { takeover_query_time_ = now; }
@@ -92,13 +94,13 @@ class Follower {
   // True if it is a spare with a seed that no takeover or stalled match waits for.
   [[nodiscard]] bool is_background_spare() const;
   // True if it is the only standby, and receives frames too slowly for the match to continue.
-  [[nodiscard]] bool is_blocking() const { return is_blocking_; }
+  [[nodiscard]] bool is_blocking() const;
   // True if it has sealed itself because the frames did not reach it. Either end of the link may be
   // the cause.
   [[nodiscard]] bool is_sealed_with_backlog() const;
   // True if there is no reason to replace it, except that it may be leaving.
   [[nodiscard]] bool is_working() const {
-    return is_promotable() && !progress_.health.is_lagging && !is_blocking_;
+    return is_promotable() && !progress_.health.is_lagging && !is_blocking();
   }
   // True if there is no reason to replace it.
   [[nodiscard]] bool is_fit() const { return is_working() && !progress_.health.is_leaving; }
@@ -122,7 +124,6 @@ class Follower {
   void update_seeding(TimePoint now);
   [[nodiscard]] bool should_probe_with_slice() const;
   void update_liveness(TimePoint now);
-  void detect_blocking(TimePoint now);
   [[nodiscard]] LogOffset get_window_end() const;
   // Unless `is_last`, another message follows, and the follower answers only that one.
   void send_range(LogRange range, ByteSpan hints, bool is_last, TimePoint now);
@@ -166,11 +167,10 @@ class Follower {
   TimePoint send_time_;
   std::optional<TimePoint> unanswered_since_;
   TimePoint silence_check_time_ = kNever;
-  std::optional<TimePoint> backlog_start_time_;
   int unanswered_probe_count_ = 0;
   bool is_awaited_ = false;
   bool are_probes_reduced_ = false;
-  bool is_blocking_ = false;
+  bool is_too_slow_ = false;
   // It is kOverdue once an answer is half a failure timeout late.
   PeerLiveness liveness_ = PeerLiveness::kResponsive;
 };

@@ -1,7 +1,8 @@
-// How a primary that is leaving, unfit or asked to makes a standby its successor.
+// Gathers a primary's observations for the move planner, and carries out the planned handover.
 #pragma once
 
 #include "replication/follower_set.h"
+#include "replication/move_planner.h"
 #include "replication/stagger.h"
 
 namespace tickwire::replication {
@@ -11,7 +12,9 @@ namespace tickwire::replication {
 class Handover {
  public:
   Handover(ReplicaState& state, FollowerSet& followers)
-      : state_(state), followers_(followers), inherited_tick_(state.log.get_last_tick()) {}
+      : state_(state), followers_(followers), inherited_tick_(state.log.get_last_tick()) {
+    state_.outcome_monitor.reset_sum();
+  }
 
   void update(TimePoint now);
   void set_request(const HandoverRequest& request) { request_ = request; }
@@ -24,43 +27,40 @@ class Handover {
   [[nodiscard]] bool is_awaiting(const Follower& follower) const {
     return follower.get_id() == successor_id_;
   }
+  // True if the standbys should not wait for the handover any longer.
+  [[nodiscard]] bool needs_takeover() const { return needs_takeover_; }
 
  private:
-  // Returns why this primary should hand over, if it should.
-  std::optional<HandoverReason> update_reason(TimePoint now);
-  [[nodiscard]] bool is_eligible(const Follower& follower, TimePoint now) const;
-  Follower* select_successor(TimePoint now);
-  [[nodiscard]] bool is_optional() const {
-    return is_requested_ && request_.reason == HandoverReason::kHighLoad;
-  }
+  [[nodiscard]] StandbyObservation observe_standby(const Follower& follower, TimePoint now) const;
+  OutcomeObservation observe_outcome(TimePoint now);
+  std::optional<HandoverReason> poll_fault(TimePoint now);
+  MovePlan update_plan(TimePoint now);
+  [[nodiscard]] bool is_optional() const { return reason_ == HandoverReason::kHighLoad; }
   [[nodiscard]] bool has_game_crashed() const { return crash_tick_ == state_.log.get_last_tick(); }
-  [[nodiscard]] bool is_deferrable(HandoverReason reason, TimePoint now) const;
   [[nodiscard]] bool poll_quorum(TimePoint now);
   [[nodiscard]] bool has_live_replica_quorum() const;
   [[nodiscard]] bool poll_short_stall(const Follower& successor, TimePoint now);
-  void start(HandoverReason reason, TimePoint now);
+  void start(HandoverReason reason, ReplicaId successor_id, TimePoint now);
   void propose_when_caught_up(TimePoint now);
 
   ReplicaState& state_;
   FollowerSet& followers_;
   Tick inherited_tick_;  // The last one that this primary did not run itself.
   Stagger leave_stagger_{0ms, 300ms};
-  TimePoint first_tick_time_;  // Of this primary.
-  TimePoint catch_up_time_;    // When it had released the missed ticks, or had tried for kMaxLag.
-  bool has_caught_up_ = false;
-  // An urgent handover waits for an earlier proposal, whose messages the frames may displace.
-  bool awaits_decision_ = false;
-  std::optional<TimePoint> probed_since_;
+  TimePoint probe_grace_end_ = TimePoint::min();
+  Tick timed_tick_ = 0;                    // The unreplicated tick whose release is timed, or 0.
+  TimePoint timed_tick_time_;
+  Duration release_delay_{};  // Of the previous timed tick.
   TimePoint reason_since_ = kNever;
-  TimePoint start_time_;  // This and the next three are set at the start of a handover.
+  TimePoint takeover_allowed_since_ = kNever;
+  bool needs_takeover_ = false;
+  TimePoint start_time_;  // This and the next two are set at the start of a handover.
   HandoverReason reason_{};
   bool is_deferrable_ = false;
-  bool is_urgent_ = false;
   TimePoint next_measurement_time_ = TimePoint::min();  // Of the voters' round trip.
   Tick updated_tick_ = 0;                               // The last tick at the previous update.
   ReplicaId successor_id_ = 0;                          // Set while the successor catches up.
   HandoverRequest request_{.deadline = TimePoint::min()};
-  bool is_requested_ = false;  // `request_` is the only reason for the handover.
   std::optional<Tick> crash_tick_;
   std::vector<GameCrash> crashes_;
   TimePoint timeout_time_;

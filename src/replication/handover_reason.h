@@ -3,6 +3,9 @@
 #include <cstdint>
 #include <string_view>
 
+#include "common/endpoints.h"
+#include "common/time.h"
+
 namespace tickwire {
 
 enum class HandoverReason : std::uint8_t {
@@ -16,6 +19,13 @@ enum class HandoverReason : std::uint8_t {
   kSlowMachine,
   kOverload,
   kHighLoad,
+};
+
+struct HandoverRequest {
+  ReplicaId successor_id = 0;
+  // One for kHighLoad or kOverload starts only if it would cost no client a snapshot.
+  HandoverReason reason = HandoverReason::kHighLoad;
+  TimePoint deadline;  // The request lapses unless the handover has started by then.
 };
 
 // Returns the reason as a clause, for events.

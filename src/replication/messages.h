@@ -36,7 +36,7 @@ struct StreamMessage {
   Tick trim_tick = 0;                  // No replica needs the frames up to this tick from another.
   Duration match_time{};               // Since tick 0, at the expected time of arrival.
   std::uint64_t schedule_version = 0;  // Changes when the time of tick 0 is moved.
-  // The primary has run the last tick, and gets no acknowledgement for it.
+  // The primary cannot complete an urgent handover, or gets no acknowledgement of the last tick.
   bool requests_takeover = false;
 
   TICKWIRE_FIELDS(term, sequence, offset, sent_offset, slice, hints, last_tick, replicated_tick,
@@ -53,13 +53,13 @@ struct StandbyHealth {
   bool is_leaving = false;
   bool is_lagging = false;     // In simulation or on disk.
   bool has_slow_disk = false;  // The cause of `is_lagging`.
-  bool is_probed_by_clients = false;
+  std::uint8_t probing_percent = 0;  // Of the clients, which probe it for lack of snapshots.
   bool is_missing_clients = false;  // It could not send to every client at once.
   bool has_spare = false;           // It is taking over, and prepares a standby of its own.
   StandbyRank rank;
 
   TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, is_catching_up, has_load_failed,
-                  first_event, is_leaving, is_lagging, has_slow_disk, is_probed_by_clients,
+                  first_event, is_leaving, is_lagging, has_slow_disk, probing_percent,
                   is_missing_clients, has_spare, rank)
 };
 

@@ -30,7 +30,7 @@ bool is_awaiting_clients(const ReplicaState& state, std::span<const ReplicaEndpo
   const Duration timeout = state.options.failure_timeout;
   const Connectivity connectivity = state.host.get_connectivity();
   // A partition can begin a heartbeat interval after `silence_start`.
-  if (connectivity.client_receive_time >= silence_start + timeout / 2) {
+  if (state.host.get_client_receive_time() >= silence_start + timeout / 2) {
     return false;
   }
   // The clients of the worker's primaries send continuously, so their traffic has stopped too.

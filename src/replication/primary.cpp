@@ -27,6 +27,9 @@ void Primary::handle_config(const MatchConfig& previous, TimePoint now) {
   state_.requests_takeover = false;
   for (const ReplicaEndpoint& standby : previous.standbys) {
     if (!config.has_member(standby.id)) {
+      if (state_.outcome_monitor.get_lasting_suspect() == Suspect::kStandby) {
+        state_.outcome_monitor.record_move();
+      }
       state_.host.report_event(ReplicaEventKind::kStandbyRemoved,
                                fmt::format("the standby on node {} {}", standby.worker.node,
                                            followers_.find(standby.id)->describe_condition()));
@@ -69,9 +72,9 @@ void Primary::update(TimePoint now) {
   state_.channel.get_monitor().send_periodic_messages(
       /*is_releasing=*/now - state_.release_time < state_.options.failure_timeout, now);
   // After the last frame, the standbys cannot notice from a stall that this primary hears nothing.
-  state_.requests_takeover = state_.log.get_last_position().is_final &&
+  state_.requests_takeover = handover_.needs_takeover() || (state_.log.get_last_position().is_final &&
                              state_.saved_tick < state_.log.get_last_tick() &&
-                             !has_following_standby();
+                             !has_following_standby());
 
   const bool is_unreplicated = state_.replicated_tick < state_.log.get_last_tick();
   for (Follower& follower : followers_) {

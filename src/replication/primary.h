@@ -27,7 +27,7 @@ class Primary {
   [[nodiscard]] int count_live_voters() const;
   [[nodiscard]] int get_desired_voter_count() const { return witnesses_.get_desired_voter_count(); }
   [[nodiscard]] bool is_yielding() const {
-    return is_fenced_by_seal() && (state_.requests_takeover || reconfiguration_.is_yielding());
+    return is_fenced_by_seal() && reconfiguration_.is_yielding();
   }
   [[nodiscard]] Tick get_acknowledged_tick(ReplicaId standby_id) const {
     const Follower* const follower = followers_.find(standby_id);

@@ -134,7 +134,7 @@ bool Reconfiguration::is_yielding() const {
   return std::ranges::any_of(followers_, [&](const Follower& follower) {
     const FollowerProgress& progress = follower.get_progress();
     return progress.seal_time && !follower.is_gone() &&
-           (progress.held_tick < reelection_tick_ || follower.is_sealed_with_backlog());
+           (state_.requests_takeover || progress.held_tick < reelection_tick_ || follower.is_sealed_with_backlog());
   });
 }
 

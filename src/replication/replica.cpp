@@ -189,8 +189,8 @@ void Replica::set_game_outdated(bool is_outdated) {
   implementation_->get_state().is_game_outdated = is_outdated;
 }
 
-void Replica::set_probed_by_clients(bool is_probed) {
-  implementation_->get_state().is_probed_by_clients = is_probed;
+void Replica::set_probing_share(double share) {
+  implementation_->get_state().probing_percent = static_cast<std::uint8_t>(100 * share);
 }
 
 void Replica::set_missing_clients(bool is_missing) {

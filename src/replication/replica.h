@@ -47,13 +47,6 @@ struct Successor {
   StandbyRank rank;  // What it last passed to Replica::set_rank.
 };
 
-struct HandoverRequest {
-  ReplicaId successor_id = 0;
-  // One for kHighLoad or kOverload starts only if it would cost no client a snapshot.
-  HandoverReason reason = HandoverReason::kHighLoad;
-  TimePoint deadline;  // The request lapses unless the handover has started by then.
-};
-
 // Frames, hints and seeds are opaque bytes. Performs no I/O and reads no clock;
 // `now` must not decrease between calls. Not thread-safe. It may be destroyed while callbacks are
 // outstanding, but not from inside one of its calls.
@@ -154,9 +147,8 @@ class Replica {
   // displaces no standby.
   void set_first_event(EventSequence first_event, TimePoint now);
 
-  // Reports, on a standby, whether most of the match's clients are probing it. If that lasts while
-  // ticks are being released, the primary hands over.
-  void set_probed_by_clients(bool is_probed);
+  // Reports, on a standby, the share of the match's clients that probe it. See attribute_outcome.
+  void set_probing_share(double share);
   // Reports, on a standby, whether some of the match's clients have not reached it. A handover
   // that can wait does so until they have.
   void set_missing_clients(bool is_missing);

@@ -61,8 +61,6 @@ using ZoneSizes = std::map<std::string, int>;
 
 // What a worker knows about its side of a possible partition.
 struct Connectivity {
-  // When the worker last received a valid datagram of a session of any match.
-  TimePoint client_receive_time = TimePoint::min();
   // When the worker last encoded a snapshot of any match.
   TimePoint snapshot_time = TimePoint::min();
   bool has_sessions = false;   // Of this match.
@@ -126,6 +124,10 @@ class ReplicaHost {
   virtual bool is_abandoned() { return false; }
   // True while this machine's own network has a queue, which may be why a standby is silent.
   virtual bool has_local_queue() { return false; }
+  // True while this worker's probes of other machines take longer than theirs do.
+  virtual bool has_slow_probes() { return false; }
+  // When the worker last received a valid datagram of a session of any match.
+  virtual TimePoint get_client_receive_time() { return TimePoint::max(); }
   // The interval at which all matches of the cluster can afford to search for an unused zone.
   virtual Duration get_zone_search_interval() { return Duration::max(); }
   virtual Connectivity get_connectivity() { return {}; }

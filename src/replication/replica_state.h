@@ -8,6 +8,7 @@
 #include "replication/consensus/config_channel.h"
 #include "replication/detection.h"
 #include "replication/messages.h"
+#include "replication/outcome_monitor.h"
 
 namespace tickwire::replication {
 
@@ -70,7 +71,7 @@ class ReplicaState {
   const std::function<void(TimePoint now)> resume;
   ConfigChannel channel;
   PauseDetector pause_detector;
-  ProbeBackoff probe_backoff;
+  OutcomeMonitor outcome_monitor;
 
   MatchConfig config;
   Revision revision = 0;
@@ -105,7 +106,7 @@ class ReplicaState {
   EventSequence first_event = 1;  // See Replica::set_first_event.
   bool is_leaving = false;
   bool requests_takeover = false;  // As a primary: see StreamMessage.
-  bool is_probed_by_clients = false;
+  std::uint8_t probing_percent = 0;  // See StandbyHealth.
   bool is_missing_clients = false;
   StandbyRank rank;
 

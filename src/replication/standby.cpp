@@ -170,7 +170,7 @@ AckMessage Standby::make_ack(Term term, TimePoint now) {
                      .is_leaving = state_.is_leaving,
                      .is_lagging = catch_up_.is_lagging() || has_slow_disk,
                      .has_slow_disk = has_slow_disk,
-                     .is_probed_by_clients = state_.is_probed_by_clients,
+                     .probing_percent = state_.probing_percent,
                      .is_missing_clients = state_.is_missing_clients,
                      .has_spare = spares_.size() > 0,
                      .rank = state_.rank}};
@@ -271,8 +271,8 @@ bool Standby::has_lost_primary(TimePoint now) const {
 void Standby::update(TimePoint now) {
   update_time_ = now;
   repeat_config_notice(now);
-  if (state_.is_probed_by_clients) {
-    state_.probe_backoff.record_probe(now);
+  if (state_.probing_percent > 0) {
+    state_.outcome_monitor.record_bad_outcome(now);
   }
   if (seeder_) {
     if (now >= get_next_deadline()) {

@@ -12,6 +12,8 @@ class PeerDelayTest : public testing::Test {
   void add_probes(int count, Duration latency, Duration peer_latency) {
     for (int index = 0; index < count; ++index) {
       now += 40ms;
+      delay.record_answer("m", now);
+      delay.record_answer("mm", now);
       delay.add_probe_sample(latency, peer_latency, now);
     }
   }
@@ -125,10 +127,23 @@ TEST_F(PeerDelayTest, LostProbesAreSlownessOnlyWhileFramesAreAcknowledged) {
     add_probes(1, 1ms, 1ms);
     for (int round = 0; round < 8; ++round) {
       has_acknowledgements ? send_frames(100ms, {2ms}) : send_frames(100ms, {});
+      delay.record_answer("mm", now);  // After the timeout.
       delay.add_probe_timeout(150ms, now);
     }
     EXPECT_EQ(delay.is_slow(), has_acknowledgements);
   }
+}
+
+TEST_F(PeerDelayTest, SlownessNeedsAnAnswerOfASecondMachineSinceItsStart) {
+  add_probes(10, 1ms, 1ms);
+  for (int round = 0; round < 10; ++round) {
+    delay.record_answer("m", now += 100ms);
+    delay.add_probe_sample(40ms, 1ms, now);
+  }
+  EXPECT_FALSE(delay.is_suspected());
+  EXPECT_FALSE(delay.was_slow_recently(now));
+  delay.record_answer("mm", now);
+  EXPECT_TRUE(delay.is_slow());
 }
 
 TEST_F(PeerDelayTest, LargeExcessIsDetectedSoonerThanSmallExcess) {

@@ -1,5 +1,5 @@
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
+#include "support/seed_limit.h"
 
 namespace tickwire::test {
 namespace {
@@ -214,7 +214,7 @@ TEST_F(SlowMachineTest, PlacementAvoidsSlowMachineUnlessItIsNeeded) {
   }
 }
 
-class SlowPeersKnownIssueTest : public SlowMachineTest {
+class SlowPeersTest : public SlowMachineTest {
  protected:
   // Applies `peer_delay` to each standby in turn, and then throttles the primary. Returns the
   // number of views that a client gets in the third second of that throttling.
@@ -242,16 +242,10 @@ class SlowPeersKnownIssueTest : public SlowMachineTest {
   }
 };
 
-// A change of timing can let one seed pass, so the promise is asserted for a range of seeds.
-TEST_F(SlowPeersKnownIssueTest, PlayContinuesIfAPrimaryIsThrottledAfterItsStandbysWereSlow) {
-  constexpr std::uint64_t kMinViewCount = 20;
-  std::uint64_t seed = 0;
-  std::uint64_t view_count = kMinViewCount;
-  while (seed < 40 && view_count >= kMinViewCount) {
-    view_count = count_views_after_throttling(/*peer_delay=*/15ms, ++seed);
+TEST_F(SlowPeersTest, PlayContinuesIfAPrimaryIsThrottledAfterItsStandbysWereSlow) {
+  for (int seed = 1; seed <= limit_seed_count(40); ++seed) {
+    EXPECT_GE(count_views_after_throttling(/*peer_delay=*/15ms, seed), 20U) << "seed " << seed;
   }
-  ASSERT_GE(count_views_after_throttling(/*peer_delay=*/0ms, seed), kMinViewCount);
-  expect_known_failure([&] { EXPECT_GE(view_count, kMinViewCount); });
 }
 
 }  // namespace

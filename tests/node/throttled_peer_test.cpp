@@ -35,12 +35,11 @@ TEST_F(ThrottledPeerKnownIssueTest, TakeoverCompletesIfTheOnlyOtherMachineIsThro
   EXPECT_TRUE(wait_for_primary_change());
 }
 
-TEST_F(ThrottledPeerKnownIssueTest, HealthyPrimaryDoesNotHandOverToItsSlowStandby) {
+TEST_F(ThrottledPeerTest, HealthyPrimaryDoesNotHandOverToItsSlowStandby) {
   cluster->get_node(find_uninvolved_node(match)).kill();
   cluster->find_node(match.standbys.at(0).worker.node).set_conditions({.egress_kbit_s = 70});
-  const bool has_handed_over = wait_for_primary_change();
-  ASSERT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
-  expect_known_failure([&] { EXPECT_FALSE(has_handed_over); });
+  EXPECT_FALSE(wait_for_primary_change());
+  EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
 }
 
 }  // namespace

@@ -385,13 +385,13 @@ TEST(HandoverTest, StalledDiskCausesAHandoverOnlyIfEventsAreNotSaved) {
 TEST(HandoverTest, LastingProbesOfClientsMoveThePrimaryToTheStandbyThatTheyReach) {
   RunningMatch match;
   Replica& standby = match.get_standby(1).replica;
-  standby.set_probed_by_clients(true);
+  standby.set_probing_share(1);
   match.run_for(300ms);
-  standby.set_probed_by_clients(false);
+  standby.set_probing_share(0);
   match.run_for(300ms);
   EXPECT_EQ(match.config.term, 1);
 
-  standby.set_probed_by_clients(true);
+  standby.set_probing_share(1);
   match.run_for(500ms);
   EXPECT_EQ(standby.get_role(), ReplicaRole::kPrimary);
 }
@@ -400,9 +400,9 @@ TEST(HandoverTest, HandoverForProbesCompletesAlthoughTheyPauseAndAClientIsMissin
   RunningMatch match({.link_delay = 3ms});
   Replica& standby = match.get_standby(1).replica;
   standby.set_missing_clients(true);
-  standby.set_probed_by_clients(true);
+  standby.set_probing_share(1);
   ASSERT_TRUE(match.wait_for_event(kHandoverStarted));
-  standby.set_probed_by_clients(false);
+  standby.set_probing_share(0);
   EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 100ms));
 }
 
@@ -410,8 +410,8 @@ TEST(HandoverTest, ProbesThatOutlastAPromotionByARoundTripCauseNoSecondHandover)
   RunningMatch match;
   Replica& first = match.get_standby(0).replica;
   Replica& second = match.get_standby(1).replica;
-  first.set_probed_by_clients(true);
-  second.set_probed_by_clients(true);
+  first.set_probing_share(1);
+  second.set_probing_share(1);
   match.run_for(1100ms);
   EXPECT_EQ(match.config.term, 2);
 
@@ -423,7 +423,7 @@ TEST(HandoverTest, HandoversThatDoNotEndTheProbesBecomeRarerUntilTheProbesEnd) {
   RunningMatch match;
   const auto set_probed = [&](bool is_probed) {
     for (const auto& [id, host] : match.hosts) {
-      host->replica.set_probed_by_clients(is_probed);
+      host->replica.set_probing_share(is_probed ? 1 : 0);
     }
   };
   set_probed(true);

@@ -197,7 +197,7 @@ TEST(ThrottledPrimaryTest, PrimaryThatClientsDoNotHearHandsOverToALeavingStandby
   const ReplicaId standby_id = match.config.standbys[0].id;
   match.set_leaving(match.get_standby_machine(0), true);
   match.run_for(1s);
-  match.get_standby(0).replica.set_probed_by_clients(true);
+  match.get_standby(0).replica.set_probing_share(1);
   ASSERT_TRUE(match.wait_for_event(kPrimaryChanged, 600ms)) << match.describe_state();
   EXPECT_EQ(match.config.primary.id, standby_id);
 }

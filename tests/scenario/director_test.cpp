@@ -725,7 +725,7 @@ TEST_F(DirectorTest, ThrottledOnlyStandbySetsADeadline) {
   EXPECT_EQ(list_commands<ExpectResume>().size(), 4);
 }
 
-TEST_F(DirectorTest, ThrottledOnlyStandbyExplainsALowRateButNoLateResumption) {
+TEST_F(DirectorTest, ThrottledOnlyStandbyThatCanBeReplacedExplainsNoFailure) {
   start_run(kKillPrimary, {"fault.target=standby", "cluster.standby_count=1",
                            "fault.action=slow_network", "fault.egress_kbit_s=10"});
   run_until(5s);
@@ -734,7 +734,7 @@ TEST_F(DirectorTest, ThrottledOnlyStandbyExplainsALowRateButNoLateResumption) {
 
   EXPECT_THAT(finish_run().failures,
               ElementsAre(StartsWith("1 clients with a working link did not resume"),
-                          StartsWith("known issue SlowOnlyStandbyIsReplaced: 1 seconds")));
+                          StartsWith("1 seconds with fewer than 20")));
 }
 
 TEST_F(DirectorTest, RestoreOfTheStoreExplainsNoFailure) {

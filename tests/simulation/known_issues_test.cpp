@@ -87,21 +87,21 @@ TEST(SlowMachineKnownIssueTest, PlayResumesIfAPrimaryIsThrottledAndTwoMachinesAr
   expect_known_scenario_failure(read_open_fault("sweep_9056059"), kLateResume);
 }
 
-TEST(SlowMachineKnownIssueTest, PlayResumesIfAThrottledPrimarysPeersLoseDatagrams) {
-  expect_known_scenario_failure(read_open_fault("sweep_9015182"), kLateResume);
+TEST(SlowLinkTest, PlayResumesIfAThrottledPrimarysPeersLoseDatagrams) {
+  expect_no_failure(read_open_fault("sweep_9015182"), kLateResume);
 }
 
 TEST(LossyPathTest, LargeFramesCrossALongAndLossyPath) {
   expect_no_failure(read_open_fault("large_frames_on_lossy_path"), kLateResume, 3);
 }
 
-// Its proposal to four voters takes seconds, and delays its handover.
-TEST(SlowMachineKnownIssueTest, PlayResumesIfAThrottledPrimaryHasFiveVoters) {
-  expect_known_scenario_failure(read_open_fault("sweep_2003490"), kLateResume);
+// Its proposal to four voters can take seconds.
+TEST(SlowLinkTest, PlayResumesIfAThrottledPrimaryHasFiveVoters) {
+  expect_no_failure(read_open_fault("sweep_2003490"), kLateResume);
 }
 
-TEST(SlowMachineKnownIssueTest, SlowOnlyStandbyIsReplaced) {
-  expect_known_scenario_failure(read_open_fault("sweep_9051595"), kLowRate);
+TEST(SlowLinkTest, SlowOnlyStandbyIsReplaced) {
+  expect_no_failure(read_open_fault("sweep_9051595"), kLowRate);
 }
 
 TEST(SlowMachineKnownIssueTest, SlowNetworkOfAPrimaryAddsNoLag) {

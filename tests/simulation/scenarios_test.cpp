@@ -207,11 +207,8 @@ TEST(QuickSweepTest, EverySeedKeepsThePromises) {
                                     << format_scenario(failure.scenario);
                     }});
   EXPECT_EQ(summary.seed_count, seed_count);
-  // These marks also match symptoms with other causes, and none of these seeds needs them.
-  for (const char* const issue : {"OnlyMatchOfASlowWorkerMovesToAWorkerWithPlayers",
-                                  "PlayResumesIfAThrottledPrimarysPeersLoseDatagrams"}) {
-    EXPECT_THAT(summary.known_issue_seeds, testing::Not(testing::Contains(testing::Key(issue))));
-  }
+  // This mark also matches symptoms with other causes, and none of these seeds needs it.
+  EXPECT_FALSE(summary.known_issue_seeds.contains("OnlyMatchOfASlowWorkerMovesToAWorkerWithPlayers"));
   EXPECT_GT(summary.primary_change_count, seed_count / 2);
   EXPECT_GT(summary.checked.events, seed_count);
 }

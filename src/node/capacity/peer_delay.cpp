@@ -34,6 +34,7 @@ constexpr Duration kSlownessMemory = 15s;
 
 void PeerDelay::add_frame_sample(std::string_view machine, Duration round_trip, Duration read_delay,
                                  TimePoint now) {
+  record_answer(machine, now);
   auto entry = peers_.find(machine);
   if (entry == peers_.end()) {
     entry = peers_.emplace(machine, Peer{.last_undelayed_time = now}).first;
@@ -113,6 +114,14 @@ bool PeerDelay::has_queue(TimePoint now) const {
   return (has_recent_sample && !has_undelayed_sample) || get_queue_delay(now) >= kMinQueueDelay;
 }
 
+void PeerDelay::record_answer(std::string_view machine, TimePoint now) {
+  if (machine != answering_machine_) {
+    answering_machine_ = machine;
+    second_answer_time_ = answer_time_;
+  }
+  answer_time_ = now;
+}
+
 // A timeout counts as a sample only while frames are being acknowledged, as on a link that drops a
 // part of its traffic. Complete silence is left to failure detection.
 void PeerDelay::add_probe_timeout(Duration timeout, TimePoint now) {
@@ -137,13 +146,16 @@ void PeerDelay::update_slowness_score(Duration latency, TimePoint now) {
   const double excess =
       std::clamp(to_seconds(latency - limit) / to_seconds(unit), -1.0, kMaxSampleScore);
   score_time_ = now;
+  suspicion_start_time_ = slowness_score_ > 0 ? suspicion_start_time_ : now - latency;
   slowness_score_ = std::clamp(slowness_score_ + excess, 0.0, kSlowScore);
   if (is_slow()) {
     slow_time_ = now;
   }
 }
 
-bool PeerDelay::is_slow() const { return slowness_score_ >= kSlowScore; }
+bool PeerDelay::is_suspected() const { return slowness_score_ >= kMaxSampleScore && have_two_peers_answered_since(suspicion_start_time_); }
+
+bool PeerDelay::is_slow() const { return slowness_score_ >= kSlowScore && is_suspected(); }
 
 void PeerDelay::record_handover() { slowness_score_ /= 2; }
 

@@ -23,6 +23,8 @@ class PeerDelay {
   // passed while the acknowledgement waited for this worker to finish a task.
   void add_frame_sample(std::string_view machine, Duration round_trip, Duration read_delay,
                         TimePoint now);
+  // Reports an answer to a probe. An acknowledged frame counts as one.
+  void record_answer(std::string_view machine, TimePoint now);
   // `latency` is the time until the first answer to a round of probes. `peer_latency` is the same
   // measurement by the peer that answered.
   void add_probe_sample(Duration latency, Duration peer_latency, TimePoint now);
@@ -44,6 +46,12 @@ class PeerDelay {
     return queue_time_ > now - congestion_hold_;
   }
   [[nodiscard]] std::uint64_t get_queue_count() const { return queue_count_; }
+  // With one answering machine, a latency or a timeout may be that machine's own slowness.
+  [[nodiscard]] bool have_two_peers_answered_since(TimePoint time) const {
+    return second_answer_time_ > time;
+  }
+  // True once a probe has been slow, and two machines have answered since.
+  [[nodiscard]] bool is_suspected() const;
   [[nodiscard]] bool is_slow() const;
   // Stays true for a while after `is_slow`, so that a worker that has recovered by handing matches
   // over does not accept the same load again.
@@ -80,6 +88,11 @@ class PeerDelay {
   Duration congestion_hold_{};
   std::uint64_t queue_count_ = 0;
 
+  std::string answering_machine_;  // The last one.
+  TimePoint answer_time_ = TimePoint::min();
+  TimePoint second_answer_time_ = TimePoint::min();  // The last one of any other machine.
+
+  TimePoint suspicion_start_time_;  // When the score rose from zero.
   double slowness_score_ = 0;                // The cumulative excess latency above the limit.
   TimePoint score_time_ = TimePoint::min();  // The time of the score's last sample.
   Duration last_peer_latency_{};

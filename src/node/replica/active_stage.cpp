@@ -272,6 +272,11 @@ void ActiveStage::record_simulation_end() {
 
 void ActiveStage::record_message(bool has_new_frame) {
   batch_.record_message(has_new_frame, context_.get_now());
+  // Not with the simulation, which waits for a batch of frames.
+  if (replica_.get_role() == ReplicaRole::kStandby && context_.get_now() >= probe_check_time_) {
+    probe_check_time_ = context_.get_now() + context_.worker.options.failure_timeout / 4;
+    replica_.set_probing_share(runner_.get_sessions().get_probing_share(context_.get_now()));
+  }
 }
 
 bool ActiveStage::handle_durable_records(std::uint64_t durable_record_count) {

@@ -77,6 +77,7 @@ class ActiveStage {
   std::optional<HistoryFetcher> history_fetcher_;     // Until the older events are durable.
   std::map<ReplicaId, BackgroundHandle> seed_tasks_;  // Keyed by the spare's id.
   Revision known_revision_ = 0;
+  TimePoint probe_check_time_ = TimePoint::min();
   TimePoint stall_notice_time_ = kNever;  // Of the next one, while this primary waits for its game.
   TimePoint simulation_time_;             // When the last tick or frame finished running.
   // While this primary waits for its abort frame to be saved: when it proposes the abort anyway.

@@ -5,7 +5,7 @@
 namespace tickwire {
 namespace {
 
-constexpr int kProbeChecksPerSecond = 15;
+constexpr int kClientChecksPerSecond = 15;
 constexpr int kMaxCrashCount = 3;
 
 }  // namespace
@@ -138,11 +138,9 @@ void FrameFollower::apply_next_frame() {
   }
   crash_count_ = game_.is_current() ? 0 : crash_count_;
   report_progress();
-  if (runner_.get_tick() % (match.get_spec().tick_rate / kProbeChecksPerSecond) == 0 ||
+  if (runner_.get_tick() % (match.get_spec().tick_rate / kClientChecksPerSecond) == 0 ||
       match.get_seat_table().get_change_count() != seat_change_count) {
-    const MatchSessions& sessions = runner_.get_sessions();
-    replica_.set_probed_by_clients(sessions.get_probing_share(context_.get_now()) > 0.5);
-    replica_.set_missing_clients(sessions.is_missing_clients(context_.get_now()));
+    replica_.set_missing_clients(runner_.get_sessions().is_missing_clients(context_.get_now()));
   }
 }
 

@@ -328,8 +328,7 @@ bool HostedMatch::is_abandoned() {
 }
 
 Connectivity HostedMatch::get_connectivity() {
-  return {.client_receive_time = services_.gateway.get_session_receive_time(),
-          .snapshot_time = worker_.snapshot_time,
+  return {.snapshot_time = worker_.snapshot_time,
           .has_sessions = count_replicated_sessions() > 0,
           .zone_count = worker_.nodes->get_build_counts(spec_.build).zone_count};
 }

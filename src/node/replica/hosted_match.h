@@ -139,6 +139,8 @@ class HostedMatch final : private ReplicaHost {
   void report_proposal(const MatchConfig& proposal, std::string_view detail) override;
   EntropySource& get_entropy() override { return worker_.io.get_entropy(); }
   StandbyRank get_takeover_rank() override { return services_.get_takeover_rank(); }
+  TimePoint get_client_receive_time() override { return services_.gateway.get_session_receive_time(); }
+  bool has_slow_probes() override { return worker_.peer_delay.is_suspected(); }
   bool has_local_queue() override { return worker_.peer_delay.has_queue(worker_.get_now()); }
   Term get_last_frame_term() override;
   bool is_abandoned() override;

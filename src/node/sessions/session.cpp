@@ -176,6 +176,7 @@ void Session::handle_progress(const ClientMessage& message, TimePoint now) {
     stall_start_tick_ = context_.match.get_tick();
   }
   is_client_stalled_ = message.is_stalled;
+  is_client_probing_ = !context_.is_primary() && !message.input_block.empty();
   client_list_hash_ = message.replica_list_hash;
   const EventSequence previous_event = events_.get_acknowledged();
   events_.acknowledge(message.next_event, message.event_ranges,

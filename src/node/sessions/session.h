@@ -84,6 +84,8 @@ class Session {
   DisconnectReason find_final_reason();
   [[nodiscard]] bool has_client_closed() const { return has_client_closed_; }
   [[nodiscard]] bool is_client_stalled() const { return is_client_stalled_; }
+  // On a standby: the last message had inputs, which only a probe has.
+  [[nodiscard]] bool is_client_probing() const { return is_client_probing_; }
   [[nodiscard]] std::optional<Tick> get_baseline() const { return policy_.get_baseline(); }
   [[nodiscard]] double get_send_rate() const { return link_.get_budget().get_mean_rate(); }
   // Zero until it is measured.
@@ -150,6 +152,7 @@ class Session {
   bool is_progress_current_ = false;    // The client has reported since this replica's promotion.
   bool has_client_closed_ = false;
   bool is_client_stalled_ = false;
+  bool is_client_probing_ = false;
   bool is_event_repeat_due_ = false;
   std::uint16_t client_list_hash_ = 0;
   TimePoint receive_time_;

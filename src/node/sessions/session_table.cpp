@@ -245,8 +245,9 @@ double SessionTable::get_probing_share(TimePoint now) const {
     if (is_connected(player)) {
       const Session& session = *sessions_[player];
       ++count;
-      probing_count +=
-          session.is_client_stalled() && now - session.get_receive_time() < kRecentTime ? 1 : 0;
+      // Until a client reports a stall, it probes three times as often.
+      const Duration max_age = session.is_client_stalled() ? kRecentTime : kRecentTime / 3;
+      probing_count += (session.is_client_stalled() || session.is_client_probing()) && now - session.get_receive_time() < max_age ? 1 : 0;
     }
   }
   for (const WaitingJoin& join : waiting_joins_) {

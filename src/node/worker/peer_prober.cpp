@@ -35,7 +35,6 @@ struct PeerProber::Round {
   bool is_first = false;  // Since the worker was last without a match.
   bool is_finished = false;
   bool has_response = false;
-  int answer_count = 0;
 };
 
 PeerProber::PeerProber(WorkerContext& context, const HostedMatches& matches, CostModel& costs)
@@ -102,14 +101,14 @@ void PeerProber::start_round() {
                                                    /*is_first=*/mean_latency_ == Duration()});
   for (const WorkerEndpoint& peer : select_peers()) {
     context_.rpc.call(peer, Probe(), {kProbeTimeout},
-                      [this, round](const Result<ProbeResponse>& response) {
-                        handle_response(*round, response);
+                      [this, round, machine = peer.machine](const Result<ProbeResponse>& response) {
+                        handle_response(*round, machine, response);
                       });
   }
   schedule_round();
 }
 
-void PeerProber::handle_response(Round& round, const Result<ProbeResponse>& response) {
+void PeerProber::handle_response(Round& round, const std::string& machine, const Result<ProbeResponse>& response) {
   const TimePoint now = context_.get_now();
   if (response.is_ok() && response->snapshot_cost) {
     const double cost = to_seconds(*response->snapshot_cost);
@@ -120,13 +119,12 @@ void PeerProber::handle_response(Round& round, const Result<ProbeResponse>& resp
   }
   if (response.is_ok() && !std::exchange(round.has_response, true) && response->last_latency) {
     peer_latency_ = response->last_latency;
-    peer_report_time_ = now;
   }
   // A worker that has restarted answers kNotFound, which measures the path to its machine as well.
   const bool is_answered =
       response.is_ok() || response.get_status().get_code() == StatusCode::kNotFound;
-  if (is_answered && ++round.answer_count == 2) {
-    second_answer_time_ = now;
+  if (is_answered) {
+    context_.peer_delay.record_answer(machine, now);
   }
   if (std::exchange(round.is_finished, true)) {
     return;
@@ -134,7 +132,7 @@ void PeerProber::handle_response(Round& round, const Result<ProbeResponse>& resp
   were_rounds_overlapping_ = now - round.start_time > kRoundIntervalWhenSuspected;
   if (is_answered) {
     record_sample(round);
-  } else if (can_attribute_latency()) {
+  } else if (has_two_answering_peers()) {
     context_.peer_delay.add_probe_timeout(kProbeTimeout, now);
   }
   if (!is_suspected_ && needs_frequent_rounds()) {
@@ -143,17 +141,12 @@ void PeerProber::handle_response(Round& round, const Result<ProbeResponse>& resp
 }
 
 bool PeerProber::has_two_answering_peers() const {
-  return second_answer_time_ > context_.get_now() - kAnswerLifetime;
-}
-
-// A peer reports its latency only if it has two answering peers.
-bool PeerProber::can_attribute_latency() const {
-  return has_two_answering_peers() || peer_report_time_ > context_.get_now() - kAnswerLifetime;
+  return context_.peer_delay.have_two_peers_answered_since(context_.get_now() - kAnswerLifetime);
 }
 
 // Once the slowness is confirmed, overlapping rounds would only fill a throttled link.
 bool PeerProber::needs_frequent_rounds() const {
-  return can_attribute_latency() && !(context_.peer_delay.is_slow() && were_rounds_overlapping_) &&
+  return has_two_answering_peers() && !(context_.peer_delay.is_slow() && were_rounds_overlapping_) &&
          context_.peer_delay.needs_probes(context_.get_now());
 }
 
@@ -170,7 +163,7 @@ void PeerProber::record_sample(const Round& round) {
   const Duration latency = std::min(elapsed, kProbeTimeout);
   mean_latency_ += (latency - mean_latency_) / (mean_latency_ > Duration() ? kMeanSampleCount : 1);
   reported_latency_ = has_two_answering_peers() ? std::optional(latency) : std::nullopt;
-  if (peer_latency_ && can_attribute_latency()) {
+  if (peer_latency_ && has_two_answering_peers()) {
     context_.peer_delay.add_probe_sample(elapsed - (simulation_time_ - round.start_simulation_time),
                                          std::clamp(*peer_latency_, Duration(), kProbeTimeout),
                                          context_.get_now());

@@ -41,10 +41,8 @@ class PeerProber {
   struct Round;
 
   [[nodiscard]] std::vector<WorkerEndpoint> select_peers();
-  void handle_response(Round& round, const Result<ProbeResponse>& response);
-  // With one answering peer, a latency or a timeout may be that peer's own slowness.
+  void handle_response(Round& round, const std::string& machine, const Result<ProbeResponse>& response);
   [[nodiscard]] bool has_two_answering_peers() const;
-  [[nodiscard]] bool can_attribute_latency() const;
   [[nodiscard]] bool needs_frequent_rounds() const;
   void record_sample(const Round& round);
   void schedule_round();
@@ -62,8 +60,6 @@ class PeerProber {
   std::optional<Duration> reported_latency_;
   std::optional<Duration> peer_latency_;  // The last one that any peer has reported.
   Duration mean_latency_{};
-  TimePoint second_answer_time_ = TimePoint::min();  // Of the last round with two answers.
-  TimePoint peer_report_time_ = TimePoint::min();    // Of `peer_latency_`.
 };
 
 }  // namespace tickwire

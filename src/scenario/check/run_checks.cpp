@@ -57,10 +57,6 @@ bool is_severe_cpu_overload(const Fault& fault, const Scenario& scenario) {
   return fault.action == FaultAction::kCpuOverload && disables_replicas(fault, scenario);
 }
 
-bool is_severe_slowdown(const Fault& fault, const Scenario& scenario) {
-  return is_throttle(fault, scenario) || is_severe_cpu_overload(fault, scenario);
-}
-
 bool is_any_fault(const Fault& /*fault*/, const Scenario& /*scenario*/) { return true; }
 
 // A killed replica stays lost when its node restarts.
@@ -552,24 +548,20 @@ std::string_view find_known_issue(const RunState& state, const Incident& inciden
       was_waiting_for_game_load(state, match, interval)) {
     return "PlayResumesIfThePrimaryFailsWhileItsNewStandbyLoads";
   }
-  if (incident.kind == kRateMissed &&
-      had_fault_of_only_standby(state, match, interval, is_severe_slowdown)) {
-    return "SlowOnlyStandbyIsReplaced";
-  }
   const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
   if (incident.kind == kRateMissed && state.matches.size() > 1 &&
       had_primary_fault(state, match, interval, is_severe_cpu_overload)) {
     return "OnlyMatchOfASlowWorkerMovesToAWorkerWithPlayers";
   }
   if ((incident.kind != kResumeMissed && incident.kind != kRateMissed) ||
-      !had_primary_fault(state, match, extended, is_throttle)) {
+      !had_no_quorum(state, match, extended, is_loss_or_throttle)) {
     return {};
   }
-  if (had_no_quorum(state, match, extended, is_loss_or_throttle)) {
+  if (had_primary_fault(state, match, extended, is_throttle)) {
     return "PlayResumesIfAPrimaryIsThrottledAndTwoMachinesAreLeft";
   }
-  return state.scenario.cluster.link_loss_percent > 0
-             ? "PlayResumesIfAThrottledPrimarysPeersLoseDatagrams"
+  return incident.kind == kRateMissed && had_fault_of_only_standby(state, match, interval, is_throttle)
+             ? "PlayContinuesIfNoMachineCanReplaceTheStandby"
              : "";
 }
 

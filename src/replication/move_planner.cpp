@@ -1,0 +1,104 @@
+#include "replication/move_planner.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace tickwire::replication {
+namespace {
+
+constexpr Duration kMaxReleaseDelay = 50ms;  // Half of the bound on view lag.
+// A full link drops the end of each burst of snapshots, so it may starve only some clients.
+constexpr int kMinorityPercent = 20;
+constexpr int kMajorityPercent = 50;
+// The handovers of one drain all see the same loads, so a random term up to this size spreads them
+// over standbys of similar load.
+constexpr std::uint64_t kLoadSpreadPermille = 200;
+
+int get_probing_percent(const StandbyObservation& standby) {
+  return standby.health.is_lagging ? 0 : standby.health.probing_percent;
+}
+
+// A standby that is leaving can lead too: it serves the clients until it has another successor.
+bool can_succeed(const StandbyObservation& standby, HandoverReason reason) {
+  const StandbyHealth& health = standby.health;
+  if (health.is_game_outdated || health.diverged_tick != 0 || health.is_catching_up) {
+    return false;
+  }
+  return reason == HandoverReason::kDiverged || reason == HandoverReason::kGameCrashed ||
+         (standby.is_known_to_clients && !health.is_lagging && !standby.is_blocking &&
+          (!health.is_leaving || get_probing_percent(standby) > kMajorityPercent));
+}
+
+std::optional<HandoverReason> select_reason(const MoveInput& input) {
+  const bool is_game_unusable =
+      input.fault == HandoverReason::kDiverged || input.fault == HandoverReason::kGameCrashed;
+  if (input.suspect == Suspect::kPrimary && !is_game_unusable) {
+    return HandoverReason::kClientsUnreachable;
+  }
+  return input.fault || !input.request ? input.fault : input.request->reason;
+}
+
+}  // namespace
+
+Attribution attribute_outcome(const OutcomeObservation& outcome,
+                              std::span<const StandbyObservation> standbys) {
+  int probing_percent = 0;
+  for (const StandbyObservation& standby : standbys) {
+    if (outcome.counts_probes) {
+      probing_percent = std::max(probing_percent, get_probing_percent(standby));
+    }
+  }
+  const bool is_late = outcome.release_delay > kMaxReleaseDelay;
+  // With two standbys, a release waits only for the faster one.
+  const bool has_one_standby = standbys.size() == 1;
+  if (has_one_standby && is_late && standbys.front().health.rank.is_slow && !outcome.is_slow) {
+    return {Suspect::kStandby, /*is_confirmed=*/true};
+  }
+  // Late frames to one standby and a single slow probe are too weak to tell the two machines apart.
+  const bool is_degraded = outcome.is_slow || (outcome.has_local_queue && !has_one_standby);
+  if ((is_degraded && (is_late || probing_percent > kMinorityPercent)) ||
+      (!outcome.receives_clients && probing_percent > kMajorityPercent)) {
+    return {Suspect::kPrimary, /*is_confirmed=*/true};
+  }
+  if (has_one_standby && outcome.release_delay >= outcome.stall_timeout) {
+    return {Suspect::kStandby};
+  }
+  return {probing_percent > kMajorityPercent ? Suspect::kPrimary : Suspect::kNone};
+}
+
+bool is_ready_successor(const StandbyObservation& standby, HandoverReason reason) {
+  return standby.is_responsive && can_succeed(standby, reason);
+}
+
+MovePlan plan_move(const MoveInput& input) {
+  MovePlan plan{.reason = select_reason(input),
+                .replaces_standby = input.suspect == Suspect::kStandby};
+  if (!plan.reason) {
+    return plan;
+  }
+  const HandoverReason reason = *plan.reason;
+  const bool is_requested = input.request && input.request->reason == reason;
+  std::tuple<bool, bool, bool, bool, bool, bool, std::uint64_t> lowest_rank;
+  for (const StandbyObservation& standby : input.standbys) {
+    const StandbyHealth& health = standby.health;
+    // Another standby may replace the requested successor, which a congested link may not reach.
+    const bool is_alternative = is_requested && standby.id != input.request->successor_id;
+    if (!can_succeed(standby, reason) ||
+        (is_alternative && (reason != HandoverReason::kSlowMachine || health.rank.is_slow))) {
+      continue;
+    }
+    plan.allows_takeover =
+        reason == HandoverReason::kClientsUnreachable || reason == HandoverReason::kSlowMachine;
+    const std::tuple rank(is_alternative, get_probing_percent(standby) <= kMajorityPercent,
+                          health.is_leaving, standby.lacks_history, health.rank.is_slow,
+                          health.is_missing_clients,
+                          health.rank.load_permille + standby.random_bits % kLoadSpreadPermille);
+    if (standby.is_responsive && (plan.successor_id == 0 || rank < lowest_rank)) {
+      plan.successor_id = standby.id;
+      lowest_rank = rank;
+    }
+  }
+  return plan;
+}
+
+}  // namespace tickwire::replication
