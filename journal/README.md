@@ -109,6 +109,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The cost of a match tick after the new send policy](tick-cost-0.3.md)
 - [Twelve matches per core: the fifth round](tick-cost-density.md)
 - [Huge pages for the heap](huge-pages.md)
+- [The round trip to a game's process](game-round-trip.md)
 - [AF_XDP for the players' datagrams](af-xdp.md)
 - [Keeping DNS and TLS out of a failover](etcd-connections.md)
 - [The loss of a zone made etcd collapse](zone-loss.md)

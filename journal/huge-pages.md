@@ -67,3 +67,18 @@ three cores at the same time, five of them gained 46 us. Memory rises by 0.3 MiB
 
 Nine minutes of `soak_bench` at d9cd807, with 4,372 matches, kept the three nodes that never restart between 34 and 38 MiB, without a trend. The hour-long run
 in `docs/scale.md` predates huge pages, and had 31 MiB.
+
+## The code
+
+Trivial functions that run once per tick take 0.4 to 1.4 us each in a profile, which suggested misses of the instruction TLB. Each
+cell is the change in CPU time of one run of [two clusters on the same core](game-round-trip.md#method) (real; Zen 5, Linux 7.3).
+
+| Code of the executable | Compared with | Change |
+| --- | --- | --- |
+| An anonymous copy on huge pages | The same on small pages | -3.3, -2.3, -3.6% |
+| The same | The page cache, which the three nodes of that core share | +2.6, +2.8, +4.5, +3.8% |
+| The page cache's huge pages: `-z max-page-size=0x200000` and `MADV_COLLAPSE` (a22cc082, removed again) | The same file with `MADV_NOHUGEPAGE` | -0.3, +0.8, 0.0, -1.3% |
+
+The third variant was landed on the strength of the first row, which was a wrong inference. Its `FilePmdMapped` was 8 MiB, but it gained
+nothing. The probable reason is that a page cache that can supply huge pages already holds the code in contiguous memory. The anonymous
+copy may gain 3% on a kernel with small pages in its cache, but it hides the game's symbols from `perf`, so it was not landed.

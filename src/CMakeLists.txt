@@ -55,9 +55,6 @@ if(TICKWIRE_BUILD_SERVER)
   find_path(BOOST_INCLUDE_DIRECTORY boost/beast/websocket.hpp REQUIRED)
   target_include_directories(tickwire_runtime SYSTEM PRIVATE ${BOOST_INCLUDE_DIRECTORY})
   include(${PROJECT_SOURCE_DIR}/cmake/xdp_program.cmake)
-  # Aligns an executable's code for map_code_on_huge_pages.
-  target_link_options(tickwire_runtime INTERFACE
-    $<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:LINKER:-zmax-page-size=0x200000>)
   tickwire_add_module(migration tickwire_runtime)
   tickwire_add_module(cli tickwire_migration tickwire_client CLI11::CLI11)
   target_compile_definitions(tickwire_cli PRIVATE TICKWIRE_VERSION="${PROJECT_VERSION}")

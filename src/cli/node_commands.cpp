@@ -5,7 +5,6 @@
 #include "runtime/process/node_process.h"
 #include "runtime/system/logger.h"
 #include "transport/gcm_cipher.h"
-#include "runtime/system/huge_code_pages.h"
 
 namespace tickwire {
 namespace {
@@ -13,8 +12,7 @@ namespace {
 Result<NodeOutcome> run_node_command(const NodeOptions& options, const NodeConfigHook& hook,
                                      const GameDefinition& game) {
   TICKWIRE_RETURN_IF_ERROR(check_cipher_support());
-  map_code_on_huge_pages();
-  // Early, so that no game inherits a setting, such as the password of the store.
+  // First, so that no game inherits a setting, such as the password of the store.
   const Result<std::unique_ptr<ForkServer>> fork_server = ForkServer::start(game);
   TICKWIRE_RETURN_IF_ERROR(fork_server);
   Result<NodeConfig> config = options.load_config();
