@@ -25,7 +25,9 @@ ${tree}/${arg_LICENSE_FILE} does not exist")
   install(FILES ${tree}/${arg_LICENSE_FILE} DESTINATION licenses RENAME ${name}.txt)
 endfunction()
 
-find_package(Threads REQUIRED)
+if(NOT WASI)
+  find_package(Threads REQUIRED)
+endif()
 tickwire_bundle_library(fmt fmt::fmt LICENSE_FILE LICENSE.rst INCLUDE include SOURCES src/format.cc)
 tickwire_bundle_library(highway hwy::hwy LICENSE_FILE LICENSE INCLUDE .
   SOURCES hwy/aligned_allocator.cc hwy/per_target.cc hwy/targets.cc)

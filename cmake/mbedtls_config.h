@@ -12,3 +12,7 @@
 #define MBEDTLS_SHA256_C
 // Tables that are computed at first use would need a lock.
 #define MBEDTLS_AES_ROM_TABLES
+#ifdef __wasm__
+#define MBEDTLS_ENTROPY_HARDWARE_ALT  // See src/c_api/javascript_glue.cpp.
+#define MBEDTLS_NO_PLATFORM_ENTROPY
+#endif

@@ -28,6 +28,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The input buffer](input-buffer.md)
 - [Prediction and interpolation](prediction-and-interpolation.md)
 - [A stream transport for players without UDP](websocket.md)
+- [The client in a browser](browser-client.md)
 - [The format of a demo](demos.md)
 - [The cost of a client, and of a bot](client-cpu.md)
 - [Cipher and keys](cipher-and-keys.md)

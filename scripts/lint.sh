@@ -19,6 +19,8 @@ select_files '\.(c|cpp|h)$' | xargs -r clang-format-19 "${format_options[@]}"
 select_files '\.sh$|^\.ci/run$' | xargs -r shellcheck -x
 select_files '\.py$' | xargs -r flake8 --max-line-length 100
 select_files '\.py$' | xargs -r mypy --strict --cache-dir build/mypy
+select_files '\.js$' | NODE_PATH=/usr/share/nodejs xargs -r eslint --format unix
+tsc --project .
 scripts/check_layers.sh
 # The asan preset compiles every source file, including the fuzz targets. Unlike version 19,
 # clang-tidy 22 skips the system headers, and so takes a quarter of the time.

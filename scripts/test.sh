@@ -2,13 +2,13 @@
 # Installs missing packages, builds, and runs the stages in the arguments, by default all of them:
 #   release, asan, tsan   the tests: optimized, with ASan, UBSan and the fuzzers, and with TSan
 #   lint                  clang-format, clang-tidy and shellcheck
-#   model, arm64, client, packaging, viewer    scripts/test_NAME.sh
+#   model, arm64, client, packaging, viewer, browser    scripts/test_NAME.sh
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/packages.sh
 source tests/support/background_jobs.sh
 
-ALL_STAGES=(release asan tsan lint model arm64 client packaging viewer)
+ALL_STAGES=(release asan tsan lint model arm64 client packaging viewer browser)
 stages=("${@:-${ALL_STAGES[@]}}")
 presets=()
 for stage in "${stages[@]}"; do
@@ -68,14 +68,14 @@ done
 wait_for_jobs
 
 # The remaining tests run in real time. The builds among them use SCHED_IDLE.
-if has_stage client || has_stage packaging || has_stage viewer; then
+if has_stage client || has_stage packaging || has_stage viewer || has_stage browser; then
   scripts/build.sh all >/dev/null
 fi
 for preset in "${presets[@]}"; do
   start_tests "$preset" --parallel $((($(nproc) + 7) / 8)) --label-regex end_to_end
   wait_for_spare_cores
 done
-for stage in client viewer; do
+for stage in client viewer browser; do
   ! has_stage "$stage" || start_job "$stage" "scripts/test_$stage.sh"
   wait_for_spare_cores
 done

@@ -12,6 +12,11 @@ add_executable(tickwire main.cpp)
 target_link_libraries(tickwire PRIVATE arena_game tickwire::server)
 tickwire_set_warnings(tickwire)
 
+add_executable(tickwire-web web/main.cpp)
+target_link_libraries(tickwire-web PRIVATE
+  arena_game tickwire::server CLI11::CLI11 fmt::fmt PkgConfig::microhttpd)
+tickwire_set_warnings(tickwire-web)
+
 option(TICKWIRE_BUILD_VIEWER "Build the program behind `tickwire play`; requires SDL2" ON)
 if(TICKWIRE_BUILD_VIEWER)
   add_subdirectory(viewer)

@@ -1,0 +1,89 @@
+// One WebSocket per replica, each with one datagram per message.
+
+const RECONNECT_DELAY_MS = 250;
+// TCP retransmits for minutes on a path that has gone. A new connection finds the current one.
+const SILENCE_TIMEOUT_MS = 3000;
+// Exceeds the interval of a client's datagrams to its standbys.
+const IDLE_TIMEOUT_MS = 6000;
+const MAX_BUFFERED_BYTES = 4096;
+const MAX_QUEUED_DATAGRAM_COUNT = 2048;
+
+/** @typedef {{address: Uint8Array, payload: Uint8Array}} Datagram The address is a tw_address. */
+/** @typedef {{socket: WebSocket, openTime: number, sendTime: number, waiting?: Uint8Array}} Route */
+
+/** @param {Uint8Array} address A tw_address. */
+function formatAddress(address) {
+  const view = new DataView(address.buffer, address.byteOffset);
+  const groups = Array.from({ length: 8 }, (_, index) => view.getUint16(2 * index).toString(16));
+  const isIpv4 = groups.slice(0, 6).join(":") === "0:0:0:0:0:ffff";
+  const host = isIpv4 ? address.subarray(12, 16).join(".") : `[${groups.join(":")}]`;
+  return { host, port: view.getUint16(16, true) };
+}
+
+export class Sockets {
+  /** @param {(host: string, port: number) => string} getUrl */
+  constructor(getUrl) {
+    this.getUrl = getUrl;
+    /** @type {Map<string, Route>} */
+    this.routes = new Map();
+    /** @type {Datagram[]} */
+    this.received = [];
+    this.unansweredTime = Infinity;
+  }
+
+  /**
+   * While a socket cannot send, it keeps only the newest datagram.
+   * @param {Datagram} datagram
+   */
+  send({ address, payload }) {
+    const { host, port } = formatAddress(address);
+    const url = this.getUrl(host, port);
+    const route = this.routes.get(url) || this.openRoute(url, address);
+    route.sendTime = performance.now();
+    this.unansweredTime = Math.min(this.unansweredTime, route.sendTime);
+    if (route.socket.readyState !== WebSocket.OPEN) {
+      route.waiting = payload;
+    } else if (route.socket.bufferedAmount < MAX_BUFFERED_BYTES) {
+      route.socket.send(payload);
+    }
+  }
+
+  /** Returns the datagrams that have arrived, and closes the sockets that have no use. */
+  receive() {
+    const now = performance.now();
+    const isSilent = now - this.unansweredTime > SILENCE_TIMEOUT_MS;
+    this.unansweredTime = isSilent ? Infinity : this.unansweredTime;
+    for (const [url, { socket, openTime, sendTime }] of this.routes) {
+      const hasFailed =
+        socket.readyState === WebSocket.CLOSED && now > openTime + RECONNECT_DELAY_MS;
+      if (isSilent || hasFailed || now > sendTime + IDLE_TIMEOUT_MS) {
+        socket.close();
+        this.routes.delete(url);
+      }
+    }
+    return this.received.splice(0);
+  }
+
+  close() {
+    this.routes.forEach((route) => route.socket.close());
+    this.routes.clear();
+  }
+
+  /** @param {string} url @param {Uint8Array} address */
+  openRoute(url, address) {
+    const socket = new WebSocket(url);
+    /** @type {Route} */
+    const route = { socket, openTime: performance.now(), sendTime: 0 };
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => route.waiting && socket.send(route.waiting);
+    socket.onmessage = (message) => {
+      this.unansweredTime = Infinity;
+      this.received.push({ address, payload: new Uint8Array(message.data) });
+      if (this.received.length > MAX_QUEUED_DATAGRAM_COUNT) {
+        this.received.shift();
+      }
+    };
+    this.routes.set(url, route);
+    return route;
+  }
+}

@@ -1,0 +1,2 @@
+# CMake 3.25 has no description of this platform.
+set(WASI TRUE)
