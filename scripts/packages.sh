@@ -25,7 +25,6 @@ TEST_PACKAGES=(
   flake8 mypy shellcheck
   chromium-headless-shell eslint node-typescript
   libc++-19-dev-wasm32 libclang-rt-19-dev-wasm32 lld-19 wasi-libc
-  shellcheck
   xauth xdotool xvfb
   g++-mingw-w64-x86-64-posix godot3-server jq mono-mcs mono-runtime
   g++-aarch64-linux-gnu qemu-user wine wine64
