@@ -86,6 +86,8 @@ void add_options(CLI::App& command, const GameDefinition& game, Arguments& argum
   command.add_option("--relevance", arguments.relevance, "Send every object, or those within 64 m")
       ->check(CLI::IsMember({"all", "nearby"}));
   command.add_option("--age", arguments.age, "Baseline age in ticks, or a range such as 4-16");
+  command.add_option("--depth", arguments.options.depth,
+                     "Chunks that a snapshot repeats, or 0 for all since its baseline");
   command.add_option("--client-count", arguments.options.client_count, "Snapshots per tick")
       ->check(CLI::Range(std::size_t{1}, kMaxPlayerCount));
   command

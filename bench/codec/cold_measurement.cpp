@@ -43,7 +43,8 @@ struct EncodedMatch {
     for (std::size_t viewer = 0; viewer < options.client_count; ++viewer) {
       const Tick baseline = world.get_tick() - options.get_age(viewer);
       requests.push_back({static_cast<PlayerIndex>(viewer),
-                          history.has_baseline(baseline) ? std::optional(baseline) : std::nullopt});
+                          history.has_baseline(baseline) ? std::optional(baseline) : std::nullopt,
+                          baseline, options.depth});
     }
     payloads.clear();
     encoder.encode(requests, payloads);

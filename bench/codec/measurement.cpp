@@ -34,7 +34,8 @@ class Measurement {
         expected_view_(first_world),
         plain_view_(first_world) {
     for (std::size_t viewer = 0; viewer < options.client_count; ++viewer) {
-      loopback_.add_client(static_cast<PlayerIndex>(viewer), options.get_age(viewer));
+      loopback_.add_client(static_cast<PlayerIndex>(viewer), options.get_age(viewer),
+                           options.depth);
     }
   }
 

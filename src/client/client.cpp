@@ -89,7 +89,8 @@ class Client::Implementation {
     const double arriving_tick =
         connection.estimate_arriving_tick(now).value_or(static_cast<double>(snapshot.tick));
     const bool is_applied = state->apply_snapshot(snapshot, arriving_tick, now);
-    connection.acknowledge_baseline(state->get_decoder().get_acknowledged_tick());
+    connection.acknowledge_baseline(state->get_decoder().get_acknowledged_tick(),
+                                    state->get_decoder().get_requested_depth());
     if (is_applied) {
       report_term(snapshot.term);
       if (recorder && recorder->is_active()) {

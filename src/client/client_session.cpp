@@ -201,6 +201,7 @@ ClientMessage ClientSession::make_message() const {
           .replica_list_hash = replicas_.get_list_hash(),
           .next_event = events_.get_next_sequence(),
           .baseline_tick = baseline_tick_,
+          .snapshot_depth = snapshot_depth_,
           .event_ranges = events_.list_held_ranges()};
 }
 

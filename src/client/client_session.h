@@ -23,7 +23,10 @@ class ClientSession {
                                 std::optional<ReceivedSnapshot>& snapshot);
   std::optional<ReceivedSnapshot> poll_held_snapshot();
   void handle_referral(const ConnectReply& referral, TimePoint now);
-  void acknowledge_baseline(std::optional<Tick> tick) { baseline_tick_ = tick; }
+  void acknowledge_baseline(std::optional<Tick> tick, std::uint8_t snapshot_depth) {
+    baseline_tick_ = tick;
+    snapshot_depth_ = snapshot_depth;
+  }
   void send_datagrams(DatagramSink& sink, TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
   void prefetch() const;
@@ -72,6 +75,7 @@ class ClientSession {
 
   std::optional<Tick> newest_tick_;
   std::optional<Tick> baseline_tick_;
+  std::uint8_t snapshot_depth_ = 0;
   Tick newest_message_tick_ = 0;
   // Of the last message that was a reply, or had a link status.
   TimePoint receive_time_;

@@ -131,9 +131,9 @@ std::optional<ReceivedSnapshot> ClientConnection::poll_held_snapshot() {
   return session ? session->poll_held_snapshot() : std::nullopt;
 }
 
-void ClientConnection::acknowledge_baseline(std::optional<Tick> tick) {
+void ClientConnection::acknowledge_baseline(std::optional<Tick> tick, std::uint8_t snapshot_depth) {
   if (auto& session = implementation_->session) {
-    session->acknowledge_baseline(tick);
+    session->acknowledge_baseline(tick, snapshot_depth);
   }
 }
 

@@ -50,7 +50,7 @@ class ClientConnection {
   // after each snapshot until it returns nullopt.
   std::optional<ReceivedSnapshot> poll_held_snapshot();
   // Names the newest tick that the decoder retains as a baseline. Nullopt asks for a full snapshot.
-  void acknowledge_baseline(std::optional<Tick> tick);
+  void acknowledge_baseline(std::optional<Tick> tick, std::uint8_t snapshot_depth = 0);
 
   // Returns the next event, exactly once and in order, also after a disconnect. While too many are
   // waiting, the connection acknowledges no further events.

@@ -44,6 +44,7 @@ void write_client_message(const ClientMessage& message, Bytes& output) {
   writer.write_varint(message.next_event);
   if (message.baseline_tick) {
     writer.write_varint(*message.baseline_tick);
+    writer.write_fixed(message.snapshot_depth);
   }
   if (message.report) {
     writer.write_fixed(message.report->packet_number);
@@ -75,6 +76,7 @@ std::optional<ClientMessage> parse_client_message(ByteSpan body) {
                         .next_event = read_counter(reader)};
   if (has_baseline) {
     message.baseline_tick = read_counter(reader);
+    message.snapshot_depth = reader.read_fixed<std::uint8_t>();
   }
   if (has_report) {
     message.report = {.packet_number = reader.read_fixed<std::uint16_t>(),

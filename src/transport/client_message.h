@@ -56,6 +56,7 @@ struct ClientMessage {
   std::uint16_t replica_list_hash = 0;
   EventSequence next_event = 0;  // The client has every event of its audience below this.
   std::optional<Tick> baseline_tick;
+  std::uint8_t snapshot_depth = 0;  // The requested SnapshotRequest::depth. Only with a baseline.
   std::optional<LinkReport> report;
   std::optional<std::uint64_t> path_response;
   // The first kMaxEventRangeCount ranges from `next_event` on whose events the client holds, but
@@ -66,7 +67,7 @@ struct ClientMessage {
 
 // Returns the size limit of a message with that many event ranges, apart from its input block.
 constexpr std::size_t get_max_client_header_size(std::size_t range_count) {
-  return 35 + 10 * range_count;
+  return 36 + 10 * range_count;
 }
 
 void write_client_message(const ClientMessage& message, Bytes& output);

@@ -21,8 +21,6 @@
 namespace tickwire {
 
 inline constexpr std::uint8_t kProtocolVersion = 5;
-// A client of version 4 lists no entered objects in its inputs.
-inline constexpr std::uint8_t kOldestProtocolVersion = 4;
 inline constexpr std::size_t kMaxReplicaCount = 6;
 
 // Random, and chosen by the client for one connection. Replies echo it, and keys depend on it.

@@ -1,4 +1,5 @@
-// Gives a decoder the valid snapshots of a random world, each preceded by a mutated copy.
+// Gives a decoder the valid snapshots of a random world, some lost and some preceded by a mutated
+// copy.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "snapshot/measurement/codec_loopback.h"
@@ -30,28 +31,41 @@ void run_session(FuzzedDataProvider& input) {
   RandomWorld source(input.ConsumeIntegral<std::uint16_t>(), kMaxCapacity);
   const World& world = source.get_world();
   CodecLoopback loopback(world.share_layout(), source.get_rule());
-  loopback.add_client(0, input.ConsumeIntegralInRange<Tick>(1, 8));
-  const CodecLoopback::Client& client = loopback.get_clients().front();
+  const auto age = input.ConsumeIntegralInRange<Tick>(1, 8);
+  const auto depth = input.ConsumeIntegralInRange<std::size_t>(0, 4);
+  loopback.add_client(0, age, depth);
   World expected_view(world.share_layout());
-  // An accepted mutation may have brought other tables or values, so later snapshots may fail.
-  bool is_unmutated = true;
+  // After a mutation or a loss, the client may lack a baseline or hold other tables.
+  bool is_intact = true;
   for (int tick = 0; tick < kMaxTickCount && input.remaining_bytes() > 0; ++tick, source.step()) {
     loopback.record(world);
     loopback.encode_snapshots();
-    if (input.ConsumeBool() &&
-        client.decoder
-            ->decode(world.get_tick(), client.baseline, mutate_payload(input, client.payload))
-            .is_ok()) {
-      is_unmutated = false;
+    const CodecLoopback::Client& client = loopback.get_clients().front();
+    const int action = input.ConsumeIntegralInRange(0, 3);
+    is_intact = is_intact && action >= 2;
+    if (action == 0 || (action == 1 && client.decoder
+                                           ->decode(world.get_tick(), client.baseline,
+                                                    mutate_payload(input, client.payload))
+                                           .is_ok())) {
       continue;
     }
     const Status status = loopback.decode_snapshot(client, nullptr);
-    if (is_unmutated) {
-      check(status.is_ok(), status.get_message());
+    check(status.is_ok() || !is_intact, status.get_message());
+    if (is_intact) {
       project_view(world, *source.get_rule(), 0, expected_view);
       check(*client.decoder->get_newest_view() == expected_view, "the decoded view is wrong");
     }
+    std::ignore = client.decoder->get_changes();
   }
+  // A full snapshot repairs any state.
+  loopback.record(world);
+  Bytes payload;
+  SnapshotEncoder(loopback.get_history()).encode(0, std::nullopt, payload);
+  SnapshotDecoder& decoder = *loopback.get_clients().front().decoder;
+  const Status status = decoder.decode(world.get_tick(), std::nullopt, payload);
+  check(status.is_ok(), status.get_message());
+  project_view(world, *source.get_rule(), 0, expected_view);
+  check(*decoder.get_newest_view() == expected_view, "the view after a full snapshot is wrong");
 }
 
 }  // namespace

@@ -190,12 +190,12 @@ TEST(HandshakeTest, SilentServersCauseAConnectTimeout) {
 
 TEST(HandshakeTest, OtherProtocolVersionIsRejected) {
   SessionCluster cluster;
-  for (int version = kOldestProtocolVersion - 1; version <= kProtocolVersion + 1; ++version) {
+  for (int version = kProtocolVersion - 1; version <= kProtocolVersion + 1; ++version) {
     RecordingSink sink;
     send_hello({.version = static_cast<std::uint8_t>(version), .nonce = 5}, {}, sink);
     const auto replies = cluster.inject_datagram({}, sink.take_datagrams().front().bytes);
     ASSERT_EQ(replies.size(), 1);
-    if (version >= kOldestProtocolVersion && version <= kProtocolVersion) {
+    if (version == kProtocolVersion) {
       EXPECT_EQ(get_packet_type(replies[0].bytes), PacketType::kChallenge);
     } else {
       EXPECT_EQ(parse_rejection(replies[0].bytes)->reason, Reason::kProtocolMismatch);

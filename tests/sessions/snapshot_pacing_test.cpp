@@ -14,10 +14,17 @@ double measure_snapshot_rate(SessionCluster& cluster, const SessionClient& clien
   return static_cast<double>(measure_downlink(cluster, client.address, 3s).snapshot_count) / 3;
 }
 
-// Returns the kbit/s that a client with this round trip gets on a fast link.
-double measure_demand(double rtt_ms) {
+// Rates in kbit/s that are too low for snapshots which repeat every unacknowledged change of that
+// world, at round trips of 200 and 100 ms. The last barely carries each change once.
+constexpr double kLowRate = 674;
+constexpr double kVeryLowRate = 230;
+constexpr double kMarginalRate = kVeryLowRate / 2;
+
+// Returns the kbit/s that a client gets on a fast `link`.
+double measure_demand(const LinkOptions& link, bool requests_depth = true) {
   SessionCluster cluster(make_spec(kBallCount), 1);
-  SessionClient& client = cluster.join_client("alice", make_clean_link(rtt_ms));
+  SessionClient& client = cluster.join_client("alice", link);
+  client.requests_depth = requests_depth;
   return static_cast<double>(measure_downlink(cluster, client.address, 1s).byte_count) * 8 / 1000;
 }
 
@@ -137,10 +144,11 @@ TEST(SnapshotPacingTest, GapBeforeTheRateLimitFallsToTheMinimumIsCompensated) {
 }
 
 TEST(SnapshotPacingTest, LowRateLinkGetsChainedSnapshotsAndNoQueueUntilItsRateRises) {
-  LinkOptions link{
-      .rtt_ms = 200, .downlink_kbit_s = measure_demand(200) * 0.8, .queue_ms = 1000, .nat = false};
+  LinkOptions link{.rtt_ms = 200, .queue_ms = 1000, .nat = false};
+  link.downlink_kbit_s = measure_demand(make_clean_link(200), /*requests_depth=*/false) * 0.8;
   SessionCluster cluster(make_spec(kBallCount), 1);
   SessionClient& client = cluster.join_client("alice", link);
+  client.requests_depth = false;
   cluster.run_for(5s);
   const DownlinkTraffic thin_traffic = measure_downlink(cluster, client.address, 3s);
   EXPECT_GE(thin_traffic.snapshot_count, 3 * 50);
@@ -156,7 +164,7 @@ TEST(SnapshotPacingTest, LowRateLinkGetsChainedSnapshotsAndNoQueueUntilItsRateRi
 
 TEST(SnapshotPacingTest, CapHoldsInEverySecondAndAcrossAFailoverAtTheFullRate) {
   MatchSpec spec = make_spec(kBallCount);
-  spec.max_downlink_kbit_s = static_cast<int>(measure_demand(100) * 0.6);
+  spec.max_downlink_kbit_s = static_cast<int>(measure_demand(make_clean_link(100)) * 0.6);
   SessionCluster cluster(spec, 2);
   SessionClient& client = cluster.join_client("alice", make_clean_link(100));
   for (int second = 0; second < 6; ++second) {
@@ -199,8 +207,8 @@ TEST(SnapshotPacingTest, CapNeverTakesTheRateBelowTwenty) {
 }
 
 TEST(SnapshotPacingTest, ChainedSnapshotThatArrivesBeforeItsBaselineIsNotLost) {
-  MatchSpec spec = make_spec(kBallCount / 4);
-  spec.max_downlink_kbit_s = 160;
+  MatchSpec spec = make_spec(kBallCount);
+  spec.max_downlink_kbit_s = 120;
   SessionCluster cluster(spec, 1);
   SessionClient& client = cluster.join_client("alice", make_clean_link(200));
   cluster.run_for(2s);
@@ -226,16 +234,15 @@ TEST(SnapshotPacingTest, ChainedSnapshotThatArrivesBeforeItsBaselineIsNotLost) {
 }
 
 TEST(SnapshotPacingTest, LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsViews) {
-  const double demand = measure_demand(100);
   LinkOptions link{
-      .loss_percent = 0, .downlink_kbit_s = demand / 2, .queue_ms = 1000, .nat = false};
+      .loss_percent = 0, .downlink_kbit_s = kVeryLowRate, .queue_ms = 1000, .nat = false};
   SessionCluster cluster(make_spec(kBallCount), 1);
   SessionClient& client = cluster.join_client("alice", link);
   cluster.run_for(10s);
   EXPECT_FALSE(client.connection.get_stats().is_link_too_slow);
   EXPECT_LE(measure_view_ages(cluster, client, 3s).get_max(), 300);
   // Loss breaks the chains, and the acknowledged deltas do not fit.
-  link.downlink_kbit_s = demand / 4;
+  link.downlink_kbit_s = kMarginalRate;
   link.loss_percent = 10;
   client.link = LinkModel(link, 1, cluster.now);
   cluster.run_for(5s);
@@ -246,14 +253,13 @@ TEST(SnapshotPacingTest, LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsView
 
 // A change of timing can let one seed pass, so the promise is asserted for a range of seeds.
 TEST(SnapshotPacingKnownIssueTest, LossyLinkThatBarelyCarriesTheChangesGetsViews) {
-  const double demand = measure_demand(100);
   double max_age_ms = 0;
   for (std::uint64_t seed = 1; seed <= 20 && max_age_ms <= 1500; ++seed) {
     SessionCluster cluster(make_spec(kBallCount), 1);
     SessionClient& client = cluster.join_client("alice", {.loss_percent = 0, .nat = false});
     client.link = LinkModel(
-        {.loss_percent = 10, .downlink_kbit_s = demand / 4, .queue_ms = 1000, .nat = false}, seed,
-        cluster.now);
+        {.loss_percent = 10, .downlink_kbit_s = kMarginalRate, .queue_ms = 1000, .nat = false},
+        seed, cluster.now);
     cluster.run_for(10s);
     max_age_ms = measure_view_ages(cluster, client, 10s).get_max();
   }
@@ -273,8 +279,8 @@ TEST(SnapshotPacingTest, ChainedSnapshotsDoNotEvictTheAcknowledgedViews) {
 
 TEST(SnapshotPacingTest, ShortQueueDoesNotHideCongestion) {
   SessionCluster cluster(make_spec(kBallCount), 1);
-  SessionClient& client = cluster.join_client(
-      "alice", {.rtt_ms = 200, .downlink_kbit_s = measure_demand(200) * 0.8, .queue_ms = 50});
+  SessionClient& client =
+      cluster.join_client("alice", {.rtt_ms = 200, .downlink_kbit_s = kLowRate, .queue_ms = 50});
   cluster.run_for(5s);
   EXPECT_LE(measure_view_ages(cluster, client, 3s).get_percentile(0.5), 100 + 90);
 }
@@ -297,7 +303,7 @@ TEST(SnapshotPacingTest, RepeatsOfEventsLeaveCapacityForSnapshotsOnALowRateLink)
 
 TEST(SnapshotPacingTest, QueueDoesNotCreepOnALowRateLinkWithoutLoss) {
   LinkOptions link = make_clean_link(200);
-  link.downlink_kbit_s = measure_demand(200) * 0.8;
+  link.downlink_kbit_s = measure_demand(link) * 0.8;
   link.queue_ms = 2000;
   SessionCluster cluster(make_spec(kBallCount), 1);
   cluster.step = 4ms;
@@ -343,6 +349,7 @@ TEST(SnapshotPacingTest, ParityIsSentOnlyWhereLossSplitsSnapshots) {
   const auto count_datagrams = [](const LinkOptions& link) {
     SessionCluster cluster(make_spec(2 * kBallCount), 1);
     SessionClient& client = cluster.join_client("alice", link);
+    client.requests_depth = false;
     const std::size_t view_count = client.views.size();
     const DownlinkTraffic traffic = measure_downlink(cluster, client.address, 5s);
     EXPECT_GE(client.views.size() - view_count, 255);
@@ -387,7 +394,7 @@ TEST(SnapshotPacingTest, LargeWorldJoinsThroughLossAndASmallMtu) {
   SessionClient& client =
       cluster.add_client("alice", {.loss_percent = 5, .loss_model = LossModel::kUniform});
   ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 1500ms));
-  EXPECT_GT(client.views.front().payload_size, 70'000);
+  EXPECT_GT(client.views.front().payload_size, 65'000);
   cluster.run_for(3s);
   EXPECT_LE(measure_view_ages(cluster, client, 1s).get_percentile(0.5), 50 + 70);
 }

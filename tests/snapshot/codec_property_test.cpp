@@ -17,6 +17,8 @@ struct Conditions {
   int min_delay_ticks = 0;
   int jitter_ticks = 0;
   double failover_probability = 0;
+  double skip_probability = 0;  // Of a client's snapshot, before it is encoded.
+  std::size_t depth = 0;
 };
 
 struct Snapshot {
@@ -83,10 +85,13 @@ class Simulation {
 
   void send_snapshots() {
     std::vector<SnapshotRequest> requests;
-    for (const Session& session : sessions_) {
-      const std::optional<Tick> tick = session.acknowledged_tick;
-      requests.push_back({static_cast<PlayerIndex>(requests.size()),
-                          tick && history_.has_baseline(*tick) ? tick : std::nullopt});
+    for (PlayerIndex viewer = 0; viewer < RandomWorld::kViewerCount; ++viewer) {
+      if (conditions_.skip_probability > 0 && random_.draw_bool(conditions_.skip_probability)) {
+        continue;
+      }
+      const std::optional<Tick> tick = sessions_[viewer].acknowledged_tick;
+      requests.push_back({viewer, tick && history_.has_baseline(*tick) ? tick : std::nullopt,
+                          conditions_.depth != 0 ? tick : std::nullopt, conditions_.depth});
     }
     encoder_->encode(requests, payloads_);
     for (const SnapshotRequest& request : requests) {
@@ -107,6 +112,8 @@ class Simulation {
     const Status status = decoder.decode(tick, snapshot.baseline, snapshot.payload);
     if (is_stale) {
       RC_ASSERT(status.get_code() == StatusCode::kFailedPrecondition);
+    } else if (status.get_code() == StatusCode::kUnavailable) {
+      RC_ASSERT(conditions_.depth != 0U);
     } else if (status.get_code() != StatusCode::kNotFound) {
       RC_ASSERT(status.get_message() == std::string());
       RC_ASSERT(*decoder.get_newest_view() == snapshot.expected_view);
@@ -169,6 +176,19 @@ TEST(CodecPropertyTest, AnyLossReorderingAndFailoverDecodesToTheProjectedView) {
                            .jitter_ticks = generate_int(0, 1) * generate_int(1, 8),
                            .failover_probability = generate_int(0, 10) / 100.0});
     simulation.run(generate_int(1, 120));
+  });
+}
+
+TEST(CodecPropertyTest, SkippedTicksAndFoldedChunksDecodeToTheProjectedView) {
+  check_property(30, [] {
+    Simulation simulation(generate_int(0, 1 << 30),
+                          {.loss_probability = generate_int(0, 50) / 100.0,
+                           .min_delay_ticks = generate_int(1, 8),
+                           .failover_probability = generate_int(0, 2) / 100.0,
+                           .skip_probability = generate_int(0, 60) / 100.0,
+                           .depth = static_cast<std::size_t>(generate_int(2, 6))});
+    simulation.run(200);
+    RC_ASSERT(simulation.get_delta_count() > 20);
   });
 }
 

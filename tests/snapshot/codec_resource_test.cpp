@@ -12,7 +12,9 @@ namespace {
 // 2,000 moving objects. In each tick a tenth of them steer and ten are replaced.
 class CodecResourceTest : public testing::Test, public UnitSchema {
  public:
-  CodecResourceTest() { loopback.add_client(0, 8); }
+  CodecResourceTest() {
+    decoder_bytes = measure_allocation([&] { loopback.add_client(0, 8); });
+  }
 
   void step_world() {
     WorldAccess::set_tick(world, world.get_tick() + 1);
@@ -56,7 +58,7 @@ class CodecResourceTest : public testing::Test, public UnitSchema {
 TEST_F(CodecResourceTest, MemoryIsBoundedAndTheSteadyStateDoesNotAllocate) {
   run_ticks(300);
   EXPECT_GT(decoder_bytes, 1 << 18);
-  EXPECT_LT(decoder_bytes, 1 << 20);
+  EXPECT_LT(decoder_bytes, 5 << 18);
   EXPECT_LT(loopback.get_history().get_log().get_capacity_bytes(), 1 << 20);
   history_bytes = encoder_bytes = decoder_bytes = 0;
   run_ticks(600);  // Long enough for every table to be fitted again.

@@ -28,20 +28,21 @@ struct Connection : UnitSchema {
   }
 
   // Ends the tick.
-  Snapshot encode(std::optional<Tick> baseline, std::optional<Tick> acknowledged = {}) {
+  Snapshot encode(std::optional<Tick> baseline, std::optional<Tick> acknowledged = {},
+                  std::size_t depth = 0) {
     WorldAccess::canonicalize(world);
     history.record(world);
     Snapshot snapshot{baseline, {}, World(world.share_layout())};
-    SnapshotRequest request{0, baseline, acknowledged};
+    SnapshotRequest request{0, baseline, acknowledged, depth};
     encoder.encode({&request, 1}, snapshot.payload);
     project_view(world, *rule, 0, snapshot.view);
     WorldAccess::set_tick(world, world.get_tick() + 1);
     return snapshot;
   }
 
-  StatusCode decode(const Snapshot& snapshot) {
+  StatusCode decode(const Snapshot& snapshot, bool is_chained = false) {
     const Status status =
-        decoder.decode(snapshot.view.get_tick(), snapshot.baseline, snapshot.payload);
+        decoder.decode(snapshot.view.get_tick(), snapshot.baseline, snapshot.payload, is_chained);
     EXPECT_TRUE(!status.is_ok() || *decoder.get_newest_view() == snapshot.view);
     return status.get_code();
   }
@@ -215,12 +216,12 @@ TEST_F(CodecTest, ObjectsThatFollowTheirMotionCostNothing) {
   advance(std::nullopt);
   advance(0);
   for (int count = 0; count < 10; ++count) {
-    EXPECT_LE(advance(1), 6);  // The checksum, and the flags of the empty sections.
+    // The checksum, two sizes and the viewer's flags, and then the size of each empty chunk.
+    EXPECT_LE(advance(1), 7 + count + 1);
   }
 }
 
-// Most objects are updated, so the others are encoded along with them, in unused rows.
-TEST_F(CodecTest, UnchangedObjectsDoNotGiveACodeToAConstantChange) {
+TEST_F(CodecTest, ConstantChangeOfAllButOneObjectCostsNoBitsPerObject) {
   while (!world.spawn(unit).is_null()) {
   }
   deliver(std::nullopt);
@@ -228,8 +229,8 @@ TEST_F(CodecTest, UnchangedObjectsDoNotGiveACodeToAConstantChange) {
     world.for_each(unit, [&](ObjectId id) { world.set(id, y, id.index == 50 ? 0 : 1000 * tick); });
     const Snapshot snapshot = encode(tick - 1);
     ASSERT_EQ(decode(snapshot), StatusCode::kOk);
-    if (tick > 2) {
-      EXPECT_LE(snapshot.payload.size(), 8);  // The checksum, flags, and one index.
+    if (tick > 3) {
+      EXPECT_LE(snapshot.payload.size(), 10);  // The checksum, sizes, flags, and one index.
     }
   }
 }
@@ -281,6 +282,70 @@ TEST_F(CodecTest, ObjectStillLeavesWhenTheBaselineReturnsToTheAcknowledgedView) 
   encode(1, 0);  // Two deltas against snapshots in flight are lost.
   encode(2, 0);
   EXPECT_THAT(deliver(0), ElementsAre(ViewChange{visitor, ChangeKind::kLeft}));
+}
+
+TEST_F(CodecTest, SnapshotAfterMoreLossesThanItsDepthIsCompletedByTheNextOnes) {
+  Random random(1);
+  const auto encode_change = [&](Tick baseline) {
+    world.set(spawn_unit(world, 1), yaw, random.draw_int(0, 0xffff));
+    return encode(baseline, baseline, /*depth=*/4);
+  };
+  deliver(std::nullopt);
+  for (Tick baseline = 0; baseline < 20; ++baseline) {
+    ASSERT_EQ(decode(encode_change(baseline)), StatusCode::kOk);
+  }
+  for (const int loss_count : {3, 5}) {
+    for (int count = 0; count < loss_count; ++count) {
+      encode_change(20);
+    }
+    const std::optional<Tick> acknowledged = decoder.get_acknowledged_tick();
+    if (loss_count >= 4) {
+      EXPECT_EQ(decode(encode_change(20)), StatusCode::kUnavailable);
+      EXPECT_EQ(decoder.get_acknowledged_tick(), acknowledged);
+      decode(encode_change(20));
+    }
+    EXPECT_EQ(decode(encode_change(20)), StatusCode::kOk);
+  }
+}
+
+TEST_F(CodecTest, BaselineMayReturnToAViewBeforeAChainOnAFullSnapshot) {
+  deliver(std::nullopt);
+  for (const std::optional<Tick> baseline :
+       std::vector<std::optional<Tick>>{0, 1, std::nullopt, 3}) {
+    spawn_unit(world, 1);
+    ASSERT_EQ(decode(encode(baseline), /*is_chained=*/true), StatusCode::kOk);
+  }
+  deliver(1);
+}
+
+// The field is chained, then direct, and then chained again. Every third snapshot is lost.
+TEST_F(CodecTest, ViewsStayExactWhenAFieldChangesBetweenChainedAndDirect) {
+  while (!world.spawn(unit).is_null()) {
+  }
+  deliver(std::nullopt);
+  Random random(1);
+  std::array<Tick, 8> acknowledged_ticks{};
+  std::size_t max_quiet_size = 0;
+  for (Tick tick = 1; tick < 2400; ++tick) {
+    const bool is_busy = tick > 100 && tick < 400;
+    world.for_each(unit, [&](ObjectId id) {
+      if (is_busy || tick % 37 == 7) {
+        world.set(id, yaw, random.draw_int(0, 0xffff));
+      }
+    });
+    Tick& baseline = acknowledged_ticks[tick % acknowledged_ticks.size()];
+    const Snapshot snapshot = encode(baseline, baseline);
+    if (tick % 3 != 0) {
+      ASSERT_EQ(decode(snapshot), StatusCode::kOk) << tick;
+      ASSERT_THAT(decoder.get_changes(), IsEmpty()) << tick;
+    }
+    baseline = *decoder.get_acknowledged_tick();
+    if (tick == 399) {
+      EXPECT_LT(snapshot.payload.size(), 250) << "one delta of 100 values, and not eight";
+    }
+    max_quiet_size = tick > 500 ? std::max(max_quiet_size, snapshot.payload.size()) : 0;
+  }
+  EXPECT_GT(max_quiet_size, 400) << "a chunk must have added the objects again";
 }
 
 TEST_F(CodecTest, PrivateFieldsFollowChangesOfOwnerAndGroup) {
@@ -362,16 +427,20 @@ TEST_F(CodecTest, ChecksumRejectsADeltaAgainstAnotherBaseline) {
 TEST_F(CodecTest, BreakdownAttributesBytesToTheFieldThatChanges) {
   CodecLoopback loopback(world.share_layout(), rule);
   loopback.add_client(0, 4);
+  constexpr Tick kWarmUpTicks = 30;  // Until the field is direct, and its table is fitted.
   BitUsage usage(*schema);
   Random random(1);
   while (!world.spawn(unit).is_null()) {
   }
-  for (Tick tick = 0; tick < 54; ++tick) {
+  for (Tick tick = 0; tick < kWarmUpTicks + 50; ++tick) {
     WorldAccess::set_tick(world, tick);
     world.for_each(unit, [&](ObjectId id) { world.set(id, yaw, random.draw_int(0, 0xffff)); });
     loopback.record(world);
     loopback.encode_snapshots();
-    ASSERT_TRUE(loopback.decode_snapshot(loopback.get_clients().front(), &usage).is_ok());
+    ASSERT_TRUE(
+        loopback
+            .decode_snapshot(loopback.get_clients().front(), tick < kWarmUpTicks ? nullptr : &usage)
+            .is_ok());
   }
   const BandwidthBreakdown breakdown = summarize_bit_usage(*schema, usage);
   EXPECT_EQ(breakdown.snapshot_count, 50);
@@ -379,7 +448,7 @@ TEST_F(CodecTest, BreakdownAttributesBytesToTheFieldThatChanges) {
   EXPECT_EQ(breakdown.types[0].fields[0].name, "yaw");
   // 100 objects with 16 random bits each, and a code within 4% of that.
   EXPECT_NEAR(sum_kinds(breakdown.types[0].fields[0].bytes), 204, 4);
-  EXPECT_NEAR(breakdown.other_bytes, 5, 1);
+  EXPECT_NEAR(breakdown.other_bytes, 12, 1);
 }
 
 }  // namespace

@@ -130,17 +130,5 @@ TEST_F(ViewStorageTest, TheChecksumCoversEveryWordThatAViewCanHold) {
   });
 }
 
-TEST_F(ViewStorageTest, TheTablesOfAFailedSnapshotAreUndone) {
-  Codebook codebook = workspace->default_codebook;
-  codebook[0].codes[0].scale = 9;
-  const Codebook original = codebook;
-  // Tables follow, a reset, and the end of the list.
-  BitReader reader(std::as_bytes(std::span("\x03", 1)));
-  workspace->codebook_reader.read_changes(reader, codebook);
-  EXPECT_EQ(codebook, workspace->default_codebook);
-  workspace->codebook_reader.undo_changes(codebook);
-  EXPECT_EQ(codebook, original);
-}
-
 }  // namespace
 }  // namespace tickwire

@@ -78,15 +78,16 @@ struct SessionClient {
                                            admission.viewer_capacity),
                       admission.player);
     }
-    if (decoder
-            ->decode(snapshot.tick, snapshot.baseline_tick, snapshot.payload, snapshot.is_chained)
-            .is_ok()) {
+    const Status status = decoder->decode(snapshot.tick, snapshot.baseline_tick, snapshot.payload,
+                                          snapshot.is_chained);
+    if (status.is_ok()) {
       views.push_back({now, snapshot.tick, snapshot.term, snapshot.baseline_tick.has_value(),
                        snapshot.payload.size()});
-    } else {
+    } else if (status.get_code() != StatusCode::kUnavailable) {
       ++undecodable_count;
     }
-    connection.acknowledge_baseline(decoder->get_acknowledged_tick());
+    connection.acknowledge_baseline(decoder->get_acknowledged_tick(),
+                                    requests_depth ? decoder->get_requested_depth() : 0);
   }
 
   void submit_input(const Input& input, TimePoint now) {
@@ -127,6 +128,8 @@ struct SessionClient {
   std::vector<Event> events;
   std::vector<TimePoint> event_times;
   std::map<InputSequence, SubmittedInput> inputs;
+  // If false, snapshots repeat all unacknowledged chunks, so their size is steady.
+  bool requests_depth = true;
   std::size_t undecodable_count = 0;
 };
 

@@ -135,6 +135,7 @@ TEST(MessageFormatTest, LargestClientMessageStaysWithinItsLimit) {
                               0xffff,
                               kMaxWireCounter - 1,
                               kMaxWireCounter - 1,
+                              255,
                               LinkReport{1, 2, 3, 4, 5, 6, 7, true},
                               7,
                               {},
@@ -146,6 +147,7 @@ TEST(MessageFormatTest, LargestClientMessageStaysWithinItsLimit) {
   ASSERT_TRUE(parsed);
   EXPECT_EQ(parsed->report, message.report);
   EXPECT_EQ(parsed->baseline_tick, message.baseline_tick);
+  EXPECT_EQ(parsed->snapshot_depth, message.snapshot_depth);
   EXPECT_EQ(parsed->path_response, message.path_response);
   for (std::size_t size = 0; size < body.size(); ++size) {
     EXPECT_FALSE(parse_client_message(std::span(body).first(size)));

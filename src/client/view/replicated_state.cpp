@@ -72,9 +72,11 @@ bool ReplicatedState::apply_snapshot(const ReceivedSnapshot& snapshot, double ar
   if (predictor_) {
     predictor_->prefetch_for_reconciliation();
   }
-  if (!decoder_.decode(snapshot.tick, snapshot.baseline_tick, snapshot.payload, snapshot.is_chained)
-           .is_ok()) {
-    ++counters_.undecodable_snapshot_count;
+  if (const Status status = decoder_.decode(snapshot.tick, snapshot.baseline_tick, snapshot.payload,
+                                            snapshot.is_chained);
+      !status.is_ok()) {
+    // The decoder keeps an incomplete snapshot, and uses it with the next ones.
+    counters_.undecodable_snapshot_count += status.get_code() == StatusCode::kUnavailable ? 0 : 1;
     return false;
   }
   ++counters_.view_count;

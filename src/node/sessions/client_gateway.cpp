@@ -21,7 +21,7 @@ DatagramFault handle_hello(GatewayState& state, const Address& source, ByteSpan 
   if (!hello) {
     return DatagramFault::kMalformed;
   }
-  if (hello->version >= kOldestProtocolVersion && hello->version <= kProtocolVersion) {
+  if (hello->version == kProtocolVersion) {
     send_new_challenge(state, source, hello->nonce, now);
   } else {
     send_rejection({hello->nonce, DisconnectReason::kProtocolMismatch}, source,

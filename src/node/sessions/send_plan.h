@@ -19,6 +19,7 @@ struct SnapshotPlan {
   bool is_paced = true;      // Shards that exceed the budget wait for later ticks.
   std::optional<Tick> baseline;
   std::optional<Tick> acknowledged;  // Older than `baseline` if that is a snapshot in flight.
+  std::uint8_t depth = 0;            // See SnapshotRequest.
   double parity_loss_rate = 0;       // The shard loss that parity is chosen for.
 };
 

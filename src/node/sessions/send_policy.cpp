@@ -15,6 +15,8 @@ constexpr Duration kProbeInterval = 60ms;
 constexpr Duration kMinRateInterval = Duration(1s) / kMinSnapshotRate;
 // A baseline is stale if it is this much older than the round trip explains.
 constexpr Duration kStaleBaselineMargin = 400ms;
+// What jitter and the waits for the next input and tick usually add to the age of a baseline.
+constexpr Duration kAcknowledgementDelay = 50ms;
 // A link on which one recovery snapshot takes longer is reported as too slow.
 constexpr Duration kMaxRecoveryDuration = 250ms;
 // A failed recovery costs far more than a lost delta, and may precede any measurement of loss.
@@ -236,6 +238,7 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   // A full snapshot is large enough to overflow a queue that has held every delta.
   snapshot.is_paced = link.is_budgeted() || !snapshot.baseline;
   snapshot.acknowledged = baseline_;
+  snapshot.depth = choose_depth(link, snapshot);
   window_[0] = true;
   sent_tick_ = tick;
   if (snapshot.kind == SnapshotKind::kRecovery) {
@@ -282,6 +285,18 @@ std::optional<Tick> SendPolicy::choose_variable_link_baseline(const LinkState& l
     return in_flight[in_flight.size() - 2].tick;
   }
   return baseline_;
+}
+
+std::uint8_t SendPolicy::choose_depth(const LinkState& link, const SnapshotPlan& plan) const {
+  if (plan.kind != SnapshotKind::kAcknowledged || link.kind != LinkKind::kSteady) {
+    return 0;
+  }
+  // The client may have missed more snapshots than the depth covers if its acknowledgement is
+  // overdue.
+  const Tick max_age =
+      context_.count_ticks(link.round_trip_time + kAcknowledgementDelay) + requested_depth_;
+  const bool is_overdue = context_.match.get_tick() - *plan.baseline > max_age;
+  return is_overdue ? 0 : requested_depth_;
 }
 
 double SendPolicy::get_allowance(const LinkState& link, bool is_recovery) const {

@@ -22,6 +22,7 @@ class SendPolicy {
   // Sets the client's acknowledged tick. Ignores a tick before `join_tick`, when the seat's view
   // was another player's.
   void set_baseline(std::optional<Tick> tick);
+  void set_requested_depth(std::uint8_t depth) { requested_depth_ = depth; }
   [[nodiscard]] std::optional<Tick> get_baseline() const { return baseline_; }
   [[nodiscard]] bool has_had_baseline() const { return has_had_baseline_; }
   void reset_sent_tick();
@@ -49,6 +50,7 @@ class SendPolicy {
   [[nodiscard]] SnapshotPlan choose_preferred_snapshot(const TickHistory& history,
                                                        const LinkState& link) const;
   [[nodiscard]] std::optional<Tick> choose_variable_link_baseline(const LinkState& link) const;
+  [[nodiscard]] std::uint8_t choose_depth(const LinkState& link, const SnapshotPlan& plan) const;
   // Returns the bytes per tick that the snapshots may take.
   [[nodiscard]] double get_allowance(const LinkState& link, bool is_recovery) const;
   // Returns the deficit, in bytes, above which chained snapshots are skipped too.
@@ -66,6 +68,7 @@ class SendPolicy {
 
   const SessionContext& context_;
   bool has_had_baseline_ = false;
+  std::uint8_t requested_depth_ = 0;
   Tick join_tick_;
   std::optional<Tick> baseline_;
   std::optional<Tick> sent_tick_;

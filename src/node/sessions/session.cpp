@@ -188,6 +188,7 @@ void Session::handle_progress(const ClientMessage& message, TimePoint now) {
     }
   }
   policy_.set_baseline(message.baseline_tick);
+  policy_.set_requested_depth(message.snapshot_depth);
 }
 
 void Session::answer_on_standby(const ClientMessage& message, TimePoint now) {

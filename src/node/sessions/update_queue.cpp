@@ -46,8 +46,8 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
     entry.applied_input = context_.seats.get_seat(player).next_input_sequence - 1;
     entry.plan = sessions[player]->plan_tick(history_, now);
     if (entry.plan.snapshot) {
-      requests_.push_back(
-          {player, entry.plan.snapshot->baseline, entry.plan.snapshot->acknowledged});
+      requests_.push_back({player, entry.plan.snapshot->baseline, entry.plan.snapshot->acknowledged,
+                           entry.plan.snapshot->depth});
     }
   }
   encoder_error_ = catch_game_exception([&] {

@@ -1,27 +1,28 @@
-// Attributes the bits of decoded payloads to object types and fields.
+// Attributes the bits of decoded payloads to object types and fields. The bits of a chunk count as
+// often as payloads repeat it.
 #pragma once
 
 #include <array>
 #include <vector>
 
-#include "tickwire/world.h"
+#include "snapshot/format/codec_plan.h"
 
 namespace tickwire {
 
 enum class RecordKind : std::uint8_t {
-  kUpdate,    // An object of the baseline that left its prediction.
-  kAbsolute,  // An object that is not in the baseline.
+  kUpdate,    // An object that left its prediction.
+  kAbsolute,  // An object that entered the view.
   kSpawn,     // A new object, relative to the avatar near which it started.
   kPrivate,   // Owner-only and group-only fields.
 };
 inline constexpr std::size_t kRecordKindCount = 4;
 
 struct BitUsage {
-  using ByKind = std::array<std::uint64_t, kRecordKindCount>;
+  using ByKind = std::array<double, kRecordKindCount>;
 
   struct TypeUsage {
     ByKind record_counts{};
-    ByKind overhead_bits{};  // Generations, anchors, ages and flags.
+    ByKind overhead_bits{};  // Generations and anchors.
     std::vector<ByKind> column_bits;
   };
 
@@ -31,24 +32,23 @@ struct BitUsage {
     }
   }
 
-  // The records took `record_bits`, of which `column_bits[n]` belong to `columns[n]`.
-  void add_records(TypeId type, RecordKind kind, std::size_t record_count,
-                   std::uint64_t record_bits, std::span<const std::uint8_t> columns,
-                   std::span<const std::uint64_t> column_bits) {
-    TypeUsage& usage = types[type.index];
-    const auto kind_index = static_cast<std::size_t>(kind);
-    for (std::size_t entry = 0; entry < columns.size(); ++entry) {
-      usage.column_bits[columns[entry]][kind_index] += column_bits[entry];
-      record_bits -= column_bits[entry];
-    }
-    usage.record_counts[kind_index] += record_count;
-    usage.overhead_bits[kind_index] += record_bits;
+  void add_record(const TypePlan& type, RecordKind kind, double weight) {
+    types[type.id.index].record_counts[static_cast<std::size_t>(kind)] += weight;
+  }
+
+  // `column` is one of `type`, or null for a value that is no column.
+  void add_bits(const TypePlan& type, const ColumnPlan* column, RecordKind kind, double bit_count) {
+    TypeUsage& usage = types[type.id.index];
+    ByKind& bits = column == nullptr
+                       ? usage.overhead_bits
+                       : usage.column_bits[static_cast<std::size_t>(column - type.columns.data())];
+    bits[static_cast<std::size_t>(kind)] += bit_count;
   }
 
   std::uint64_t snapshot_count = 0;
-  std::uint64_t total_bits = 0;
-  std::uint64_t codebook_bits = 0;
-  std::uint64_t index_bits = 0;  // Which objects each section concerns.
+  double total_bits = 0;
+  double codebook_bits = 0;
+  double index_bits = 0;  // Which objects each section concerns.
   std::vector<TypeUsage> types;
 };
 

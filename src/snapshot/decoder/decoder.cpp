@@ -3,21 +3,47 @@
 #include "common/error.h"
 #include "common/prefetch.h"
 #include "snapshot/decoder/decoder_workspace.h"
-#include "snapshot/decoder/payload_reader.h"
-#include "snapshot/decoder/view_prediction.h"
+#include "snapshot/decoder/delta_reader.h"
+#include "snapshot/decoder/depth_estimator.h"
 #include "snapshot/decoder/view_store.h"
-#include "snapshot/format/payload_format.h"
 #include "snapshot/format/view_checksum.h"
+#include "snapshot/format/window_code.h"
 #include "world/world_access.h"
 
 namespace tickwire {
 namespace {
+
+constexpr std::size_t kMaxLogCount = 16;
 
 void clear_view(World& view) {
   std::ranges::fill(WorldAccess::get_alive_mask(view).get_words(), 0);
   std::ranges::fill(WorldAccess::get_generations(view), 0);
   std::ranges::fill(WorldAccess::get_words(view), 0);
   std::ranges::fill(WorldAccess::get_viewers(view), Viewer{});
+}
+
+struct PayloadParts {
+  Word checksum = 0;
+  bool is_standalone = false;
+  std::size_t older_size = 0;  // Of the chunks that are folded into `block`.
+  ByteSpan block;
+  ByteSpan delta_sections;
+};
+
+std::optional<PayloadParts> split_payload(ByteSpan payload) {
+  ByteReader reader(payload);
+  const auto checksum = reader.read_fixed<Word>();
+  const std::uint64_t window_code = reader.read_varint();
+  const ByteSpan block = reader.read_sized_bytes();
+  if (!reader.is_ok()) {
+    return std::nullopt;
+  }
+  return PayloadParts{checksum, window_code == 0, window_code == 0 ? 0 : window_code - 1, block,
+                      reader.get_remaining()};
+}
+
+Status make_malformed_error(Tick tick) {
+  return make_error(StatusCode::kDataLoss, "the snapshot of tick {} is malformed", tick);
 }
 
 }  // namespace
@@ -45,67 +71,143 @@ struct SnapshotDecoder::State {
     }
   }
 
-  void unpack_view(const StoredView& stored, World& view) const {
-    workspace->packer.unpack_view(stored.packed, view);
-    view.set_viewer(viewer, stored.viewer);
+  const World& load_view(Tick tick, bool may_grow) {
+    ViewCache& cache = select_cache();
+    if (const World* const view = cache.find_view(tick)) {
+      return *view;
+    }
+    const StoredView* const stored = views.find_view(tick);
+    check(stored != nullptr, "no view is retained for the tick");
+    World& view = cache.acquire_world(tick, may_grow);
+    PrefetchQueue prefetches;
+    list_unpacking_memory(*stored, view, prefetches);
+    prefetches.issue_all();
+    workspace->packer.unpack_view(stored->packed, view);
+    view.set_viewer(viewer, stored->viewer);
+    WorldAccess::set_tick(view, tick);
+    cache.publish_world();
+    return view;
   }
 
-  // Overwrites `view`, which has the new tick, and changes the codebook. `baseline` may be null.
-  Status apply_payload(ByteSpan payload, const StoredView* baseline, Word age, World& view) {
-    const CodecPlan& plan = workspace->plan;
-    PrefetchQueue prefetches;
-    ByteSpan baseline_mask;
-    if (baseline != nullptr) {
-      baseline_mask = workspace->packer.get_alive_mask(baseline->packed);
-      prefetch_elements(baseline_mask);
-      list_unpacking_memory(*baseline, view, prefetches);
+  // Makes a log that has `baseline` the last one. Returns false if there is none.
+  bool select_log(Tick baseline) {
+    const auto found = std::find_if(logs.rbegin(), logs.rend(), [&](const ChunkLog& log) {
+      return !log.find_boundaries(baseline).empty() &&
+             views.find_view(log.boundaries.back().tick) != nullptr;
+    });
+    if (found == logs.rend()) {
+      return false;
     }
-    prefetches.add_elements(views.get_draft());
-    prefetch_table_headers(plan, codebook, age);
-    if (has_cold_workspace()) {
-      workspace->prefetch_scratch();
+    if (found != logs.rbegin()) {
+      std::iter_swap(found, logs.rbegin());
+      window.discard_blocks();
     }
-    BitReader reader(payload);
-    const auto checksum = static_cast<Word>(reader.read_bits(kChecksumBits));
-    workspace->codebook_reader.read_changes(reader, codebook);
+    return true;
+  }
+
+  // Appends the bytes of the chunks that the last log lacks.
+  Status receive_chunks(Tick tick, Tick baseline, const PayloadParts& parts) {
+    if (!select_log(baseline)) {
+      if (parts.older_size != 0) {
+        return make_error(StatusCode::kNotFound, "the chunks since baseline {} are not retained",
+                          baseline);
+      }
+      if (logs.size() < kMaxLogCount) {
+        logs.emplace_back(workspace->plan);
+      }
+      logs.back().restart_at(baseline);
+      window.discard_blocks();
+    }
+    ChunkLog& log = logs.back();
+    if (!window.decode_block(parts.block, tick, log.find_boundaries(baseline).front().byte_end,
+                             parts.older_size, log.bytes)) {
+      return parts.older_size == 0
+                 ? make_malformed_error(tick)
+                 : make_error(StatusCode::kUnavailable,
+                              "tick {} needs more snapshots, because those after {} were lost",
+                              tick, log.boundaries.back().tick);
+    }
+    window.discard_blocks();
+    return {};
+  }
+
+  static bool apply_chunks(const PayloadParts& parts, const PayloadTarget& target) {
+    const ChunkLog& log = target.log;
+    if (parts.is_standalone) {
+      return apply_chunk(parts.block, 0, target, 1);
+    }
+    ByteReader reader(std::span(log.bytes).subspan(log.boundaries.back().byte_end));
+    const double usage_weight = static_cast<double>(parts.block.size()) /
+                                static_cast<double>(reader.get_remaining().size());
+    while (!reader.get_remaining().empty()) {
+      const ByteSpan chunk = reader.read_sized_bytes();
+      if (!reader.is_ok() || !apply_chunk(chunk, log.bytes.size() - reader.get_remaining().size(),
+                                          target, usage_weight)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  // Overwrites a world of the cache with the view of `tick`.
+  Result<World*> apply_payload(Tick tick, std::optional<Tick> baseline, ByteSpan payload,
+                               bool is_chained) {
+    const std::optional<PayloadParts> parts = split_payload(payload);
+    if (!parts || (!baseline && !parts->is_standalone)) {
+      return make_malformed_error(tick);
+    }
+    if (parts->is_standalone) {
+      workspace->standalone_log.restart_at(baseline.value_or(tick));
+    } else {
+      TICKWIRE_RETURN_IF_ERROR(receive_chunks(tick, *baseline, *parts));
+    }
+    ChunkLog& log = parts->is_standalone ? workspace->standalone_log : logs.back();
+    ViewCache& cache = select_cache();
+    cache.start_snapshot();
+    const World* const baseline_view =
+        baseline ? &load_view(*baseline, /*may_grow=*/false) : nullptr;
+    World& view = cache.acquire_world(tick, /*may_grow=*/false);
+    if (baseline) {
+      workspace->packer.unpack_view(views.find_view(log.boundaries.back().tick)->packed, view);
+      view.set_viewer(viewer, baseline_view->get_viewer(viewer));
+    } else {
+      clear_view(view);
+    }
+    WorldAccess::set_tick(view, tick);
+    workspace->notes.reset(baseline.has_value());
     if (usage != nullptr) {
       ++usage->snapshot_count;
-      usage->total_bits += payload.size() * 8;
-      usage->codebook_bits += reader.get_bit_count() - kChecksumBits;
+      usage->total_bits += 8 * static_cast<double>(payload.size());
     }
-    std::optional<Viewer> changed_viewer;
-    if (reader.read_bool()) {
-      const auto avatar = std::bit_cast<ObjectId>(static_cast<Word>(reader.read_bits(kAvatarBits)));
-      changed_viewer = {avatar, static_cast<GroupId>(reader.read_bits(kGroupBits))};
+    const PayloadTarget target{
+        workspace->plan,      view, log, workspace->notes, workspace->scratch,
+        parts->is_standalone, usage};
+    if (!apply_chunks(*parts, target) || log.boundaries.back().tick != tick ||
+        !apply_delta_sections(parts->delta_sections, viewer, baseline_view, target)) {
+      return make_malformed_error(tick);
     }
-    const auto predict_view = [&] {
-      if (baseline != nullptr) {
-        unpack_view(*baseline, view);
-        advance_view(plan, age, view);
-      } else {
-        clear_view(view);
-      }
-    };
-    read_object_sections(reader, {plan, codebook, age, baseline_mask, view, std::ref(predict_view),
-                                  prefetches, workspace->notes, workspace->scratch, usage});
-    if (changed_viewer) {
-      view.set_viewer(viewer, *changed_viewer);
-    }
-    if (!reader.is_complete()) {
-      return make_error(StatusCode::kDataLoss, "the snapshot of tick {} ({} bytes) is malformed",
-                        view.get_tick(), payload.size());
-    }
-    if (compute_view_checksum(workspace->plan, view, viewer) != checksum) {
+    if (compute_view_checksum(workspace->plan, view, viewer) != parts->checksum) {
       return make_error(StatusCode::kDataLoss, "the view of tick {} does not match its checksum",
-                        view.get_tick());
+                        tick);
     }
-    return {};
+    if (!parts->is_standalone) {
+      const std::size_t boundary_count = log.find_boundaries(views.get_ticks().back()).size();
+      depth_estimator.record_snapshot(std::max<std::size_t>(boundary_count, 2) - 2);
+      log.discard_before(
+          std::max(views.get_ticks().front(), tick - std::min(tick, kMaxBaselineAge)));
+      logs.erase(logs.begin(), is_chained ? logs.begin() : logs.end() - 1);
+    }
+    return &view;
   }
 
   std::shared_ptr<DecoderWorkspace> workspace;
   PlayerIndex viewer;
   ViewStore views;
-  Codebook codebook = workspace->default_codebook;
+  // A chained snapshot can start a log at a standalone one while the server may still return to an
+  // older baseline, so there can be several until a snapshot that is not chained arrives.
+  std::vector<ChunkLog> logs;
+  WindowDecoder window;
+  DepthEstimator depth_estimator;
   std::vector<ViewChange> changes;
   bool has_unlisted_changes = false;
   BitUsage* usage = nullptr;
@@ -132,27 +234,24 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
     return make_error(StatusCode::kFailedPrecondition, "tick {} is not newer than the view at {}",
                       tick, ticks.back());
   }
-  const StoredView* const baseline_view = baseline ? state_->views.find_view(*baseline) : nullptr;
-  if (baseline && (baseline_view == nullptr || tick - *baseline > kMaxBaselineAge)) {
+  if (baseline &&
+      (state_->views.find_view(*baseline) == nullptr || tick - *baseline > kMaxBaselineAge)) {
     return make_error(StatusCode::kNotFound, "baseline {} of tick {} is not retained", *baseline,
                       tick);
   }
-  ViewCache& cache = state_->select_cache();
-  cache.start_snapshot();
-  World& view = cache.acquire_world(tick);
-  const auto age = static_cast<Word>(tick - baseline.value_or(tick));
+  prefetch_elements(state_->views.get_draft());
+  const Result<World*> result = state_->apply_payload(tick, baseline, payload, is_chained);
+  if (!result.is_ok()) {
+    if (result.get_status().get_code() == StatusCode::kDataLoss) {
+      state_->logs.clear();
+      state_->views.withdraw_acknowledgement();
+    }
+    return result.get_status();
+  }
+  const World& view = **result;
+  state_->workspace->views.publish_world();
   const PackedView* const previous =
       get_ticks().empty() ? nullptr : &state_->views.find_view(get_ticks().back())->packed;
-  if (previous != nullptr) {
-    prefetch_elements(state_->workspace->packer.get_formats(*previous));
-  }
-  WorldAccess::set_tick(view, tick);
-  if (Status status = state_->apply_payload(payload, baseline_view, age, view); !status.is_ok()) {
-    state_->workspace->codebook_reader.undo_changes(state_->codebook);
-    state_->views.withdraw_acknowledgement();
-    return status;
-  }
-  cache.publish_world();
   state_->workspace->packer.pack_view(view, previous, state_->views.get_draft());
   state_->views.commit_draft(tick, is_chained ? std::nullopt : baseline,
                              view.get_viewer(state_->viewer));
@@ -164,23 +263,14 @@ std::optional<Tick> SnapshotDecoder::get_acknowledged_tick() const {
   return state_->views.get_acknowledged_tick();
 }
 
+std::uint8_t SnapshotDecoder::get_requested_depth() const {
+  return state_->depth_estimator.get_depth();
+}
+
 std::span<const Tick> SnapshotDecoder::get_ticks() const { return state_->views.get_ticks(); }
 
 const World& SnapshotDecoder::get_view(Tick tick) const {
-  ViewCache& cache = state_->select_cache();
-  if (const World* const view = cache.find_view(tick)) {
-    return *view;
-  }
-  const StoredView* const stored = state_->views.find_view(tick);
-  check(stored != nullptr, "no view is retained for the tick");
-  World& view = cache.acquire_world(tick);
-  PrefetchQueue prefetches;
-  state_->list_unpacking_memory(*stored, view, prefetches);
-  prefetches.issue_all();
-  state_->unpack_view(*stored, view);
-  WorldAccess::set_tick(view, tick);
-  cache.publish_world();
-  return view;
+  return state_->load_view(tick, /*may_grow=*/true);
 }
 
 const World* SnapshotDecoder::get_newest_view() const {

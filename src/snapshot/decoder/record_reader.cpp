@@ -1,164 +1,174 @@
-// Compiled per instruction set for the sake of the bit manipulation instructions.
 #include "snapshot/decoder/record_reader.h"
 
-#include <cstring>
+#include "world/world_access.h"
 
-#include "common/prefetch.h"
-#include "snapshot/decoder/symbol_table.h"
-
-#undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "snapshot/decoder/record_reader.cpp"
-#include <hwy/foreach_target.h>
-
-#include "world/simd-inl.h"
-
-HWY_BEFORE_NAMESPACE();
-namespace tickwire::HWY_NAMESPACE {
+namespace tickwire {
 namespace {
 
-// How to read one value that is not constant.
-struct Step {
-  const SymbolTable* table;
-  std::int32_t* symbols;
-};
-
-// Returns the symbol at the start of `bits`, and sets its `length`. `prefix_bits` starts with the
-// same bits.
-HWY_INLINE Word match_symbol(std::uint64_t prefix_bits, std::uint64_t bits,
-                             const SymbolTable& table, std::uint64_t& length) {
-  const std::size_t prefix = prefix_bits % SymbolTable::kSize;
-  const unsigned prefix_length = table.prefix_lengths[prefix];
-  length = table.lengths[prefix];
-  if (HWY_UNLIKELY(length == 0)) {
-    const std::uint64_t suffix = bits >> prefix_length;
-    const auto width = static_cast<unsigned>(suffix & make_low_mask(kNibbleCountBits)) * 4 + 4;
-    length = prefix_length + kNibbleCountBits + width;
-    return static_cast<Word>(suffix >> kNibbleCountBits & make_low_mask(width));
-  }
-  return table.bases[prefix] +
-         static_cast<Word>((bits & ((std::uint64_t{1} << length) - 1)) >> prefix_length);
-}
-
-// A BitReader for input that is known to continue for eight bytes after every bit that is read.
-class UncheckedReader {
+// Reads the symbols that the encoder has multiplied out into the intervals of one record.
+class IntervalReader {
  public:
-  explicit UncheckedReader(const BitReader& reader)
-      : bytes_(reader.get_input().data()), bit_index_(reader.get_bit_count()) {}
+  explicit IntervalReader(RangeReader& reader) : reader_(reader), offset_(reader.peek_point()) {}
 
-  [[nodiscard]] HWY_INLINE std::uint64_t peek_bits() const {
-    std::uint64_t bits = 0;
-    std::memcpy(&bits, bytes_ + bit_index_ / 8, sizeof bits);
-    return bits >> (bit_index_ % 8);
+  std::int32_t read_error(const CurveTable& curves, Distribution distribution) {
+    const Word position = peek_unit(kFrequencyBits);
+    unsigned token = 0;
+    if (position >= distribution.zero_frequency) {
+      for (unsigned step = (kTokenCount + 1) / 2; step > 0; step /= 2) {
+        token += position >= distribution.get_token_end(curves, token + step - 1) ? step : 0;
+      }
+      if (token == kTokenCount) [[unlikely]] {
+        reader_.fail();
+        token = 0;
+      }
+    }
+    const Word start = distribution.get_token_start(curves, token);
+    skip_units(start, distribution.get_token_end(curves, token) - start);
+    if (token == 0) {
+      return 0;
+    }
+    const Word raw_bits = read_bits(get_raw_bits(token));
+    const Word magnitude = get_first_magnitude(token) + raw_bits / 2;
+    return static_cast<std::int32_t>(raw_bits % 2 != 0 ? 0 - magnitude : magnitude);
   }
-  HWY_INLINE void skip_bits(std::size_t bit_count) { bit_index_ += bit_count; }
-  [[nodiscard]] std::size_t get_bit_count() const { return bit_index_; }
+
+  Word read_bits(unsigned bit_count) {
+    const Word value = peek_unit(bit_count);
+    skip_units(value, 1);
+    return value;
+  }
+
+  void finish() { reader_.skip_interval(interval_); }
+
+  [[nodiscard]] double count_bits() const {
+    return reader_.count_bits() + 64 - std::log2(static_cast<double>(interval_.width));
+  }
 
  private:
-  const std::byte* bytes_;
-  std::size_t bit_index_;
+  Word peek_unit(unsigned bit_count) {
+    if (!can_extend_interval(interval_.width, bit_count)) [[unlikely]] {
+      reader_.skip_interval(std::exchange(interval_, {}));
+      offset_ = reader_.peek_point();
+    }
+    unit_ = interval_.width >> bit_count;
+    // If the input is malformed, `skip_interval` notices that the point is outside.
+    return static_cast<Word>(std::min(offset_ / unit_, make_low_mask(bit_count)));
+  }
+
+  void skip_units(Word first, Word count) {
+    offset_ -= unit_ * first;
+    interval_ = {interval_.low + unit_ * first, unit_ * count};
+  }
+
+  RangeReader& reader_;
+  std::uint64_t offset_;  // Of the point, from the low end of `interval_`.
+  std::uint64_t unit_ = 0;
+  Interval interval_;
 };
 
-// A symbol leaves enough bits for the next prefix, whose look-up then need not wait for a load.
-// They are passed on in `prefix_bits`. Calls `count_bits(step, length)` for each symbol.
-template <class Reader, class Counter>
-HWY_INLINE void read_record(Reader& reader, std::uint64_t& prefix_bits,
-                            std::span<const Step> frequent, std::span<const Step> all,
-                            std::size_t record, Counter count_bits) {
-  std::span steps = frequent;
-  if (frequent.size() != all.size()) {
-    steps = prefix_bits % 2 != 0 ? all : frequent;
-    prefix_bits /= 2;
-    reader.skip_bits(1);
-    if (HWY_UNLIKELY(steps.empty())) {
-      prefix_bits = reader.peek_bits();
-    }
+constexpr RecordKind to_record_kind(RecordClass record_class) {
+  if (record_class >= RecordClass::kFollowUp) {
+    return RecordKind::kUpdate;
   }
-  for (const Step& step : steps) {
-    const std::uint64_t bits = reader.peek_bits();
-    std::uint64_t length = 0;
-    step.symbols[record] =
-        static_cast<std::int32_t>(match_symbol(prefix_bits, bits, *step.table, length));
-    prefix_bits = bits >> length;
-    reader.skip_bits(length);
-    count_bits(step, length);
-  }
-}
-
-// Reads records while the longest possible one would end well before the input does. Returns their
-// number.
-HWY_NOINLINE std::size_t read_unchecked(BitReader& input, std::span<const Step> frequent,
-                                        std::span<const Step> all, std::size_t record_count,
-                                        PrefetchQueue& prefetches) {
-  const std::size_t input_bits = input.get_input().size() * 8;
-  const std::size_t bit_limit =
-      input_bits - std::min(input_bits, all.size() * kMaxSymbolBits + 1 + 64);
-  UncheckedReader reader(input);
-  std::uint64_t prefix_bits = input.peek_bits();
-  std::size_t record = 0;
-  for (; record < record_count && reader.get_bit_count() < bit_limit; ++record) {
-    prefetches.issue_step();
-    read_record(reader, prefix_bits, frequent, all, record, [](const Step&, std::uint64_t) {});
-  }
-  input.skip_bits(reader.get_bit_count() - input.get_bit_count());
-  return record;
+  return record_class == RecordClass::kSpawn ? RecordKind::kSpawn : RecordKind::kAbsolute;
 }
 
 }  // namespace
 
-void read_symbols(BitReader& reader, const RecordTable& table, std::size_t record_count,
-                  std::span<ValueRun> symbols, PrefetchQueue& prefetches,
-                  std::uint64_t* bit_counts) {
-  const SymbolTables& tables = get_symbol_tables();
-  std::array<Step, kMaxValueCount> frequent_steps;
-  std::array<Step, kMaxValueCount> all_steps;
-  std::size_t frequent_count = 0;
-  std::size_t all_count = 0;
-  ValueRun* run = symbols.data();
-  for (const ValueCode& code : table.codes) {
-    const SymbolTable* const symbol_table = &tables[code.scale][code.shape];
-    hwy::Prefetch(&symbol_table->lengths[0]);
-    hwy::Prefetch(&symbol_table->lengths[kCacheLineBytes]);
-    frequent_steps[frequent_count] = {symbol_table, run->data()};
-    all_steps[all_count] = {symbol_table, run->data()};
-    frequent_count += code.usage == Usage::kFrequent ? 1 : 0;
-    all_count += code.usage != Usage::kConstant ? 1 : 0;
-    for (std::size_t row = 0; row < kBatchRecordCount && code.usage != Usage::kFrequent;
-         row += hn::Lanes(UnsignedTag())) {
-      store_words(broadcast(0), run->data() + row);
+void RecordReader::read_values(const TypePlan& type, RecordClass record_class,
+                               const RecordFormat& format) {
+  const RecordRows row = get_row();
+  const RecordTable& table =
+      tables_[locate_table(type, record_class, static_cast<Word>(*row.get_ages()))];
+  IntervalReader intervals(reader_);
+  double bit_count = usage_ != nullptr ? intervals.count_bits() : 0;
+  for (std::size_t position = 0; position < format.values.size(); ++position) {
+    const std::size_t index = format.get_coded_value(position);
+    const ValueModel& model = get_model(table, index);
+    std::int32_t feature = 0;
+    std::int32_t regressor = 0;
+    compute_inputs(model.feature, model.radius, format, index, row, &feature);
+    compute_inputs(model.regressor, model.radius, format, index, row, &regressor);
+    const Leaf& leaf = model.select_leaf(feature);
+    const Word target = static_cast<Word>(intervals.read_error(curves_, leaf.distribution)) +
+                        leaf.predict(get_magnitude(regressor));
+    const bool is_negative = model.has_raw_sign() ? intervals.read_bits(1) != 0 : regressor < 0;
+    const Word origin = model.has_raw_sign() ? static_cast<Word>(*row.get_predictions(index)) : 0;
+    const ValueFormat& value = format.values[index];
+    *row.get_residuals(index) =
+        extend_sign((is_negative ? 0 - target : target) - origin, value.mask);
+    if (usage_ != nullptr) [[unlikely]] {
+      const double start = std::exchange(bit_count, intervals.count_bits());
+      usage_->add_bits(type, value.column, to_record_kind(record_class),
+                       (bit_count - start) * usage_weight_);
     }
-    ++run;
   }
-  const std::span frequent = std::span(frequent_steps).first(frequent_count);
-  const std::span all = std::span(all_steps).first(all_count);
-
-  std::size_t record =
-      bit_counts == nullptr ? read_unchecked(reader, frequent, all, record_count, prefetches) : 0;
-  std::uint64_t prefix_bits = reader.peek_bits();
-  for (; record < record_count; ++record) {
-    read_record(reader, prefix_bits, frequent, all, record,
-                [&](const Step& step, std::uint64_t length) {
-                  if (bit_counts != nullptr) {
-                    bit_counts[std::ranges::find(symbols, step.symbols,
-                                                 [](ValueRun& other) { return other.data(); }) -
-                               symbols.begin()] += length;
-                  }
-                });
+  intervals.finish();
+  if (usage_ != nullptr) [[unlikely]] {
+    usage_->add_record(type, to_record_kind(record_class), usage_weight_);
   }
 }
 
-}  // namespace tickwire::HWY_NAMESPACE
-HWY_AFTER_NAMESPACE();
+void RecordReader::apply_update(const TypePlan& type, RecordClass record_class, Word age,
+                                std::size_t slot, const std::int32_t* previous) {
+  const RecordFormat& format = formats_.get_format(type, record_class);
+  std::int32_t* const words = WorldAccess::get_words(view_).data() + slot;
+  const RecordRows row = get_row();
+  *row.get_ages() = static_cast<std::int32_t>(age);
+  for (std::size_t index = 0; index < format.column_count; ++index) {
+    *row.get_predictions(index) = words[format.values[index].column->first_word];
+  }
+  *row.get_predictions(format.column_count) = 0;
+  for (std::size_t index = 0; previous != nullptr && index < format.values.size(); ++index) {
+    *row.get_predictions(format.values.size() + index) =
+        format.values[index].has_history() ? previous[index] : 0;
+  }
+  read_values(type, record_class, format);
+  for (std::size_t index = 0; index < format.column_count; ++index) {
+    const ValueFormat& value = format.values[index];
+    words[value.column->first_word] =
+        static_cast<std::int32_t>((static_cast<Word>(*row.get_predictions(index)) +
+                                   static_cast<Word>(*row.get_residuals(index))) &
+                                  value.mask);
+  }
+}
 
-#if HWY_ONCE
-namespace tickwire {
+const RecordFormat& RecordReader::read_addition(const TypePlan& type, RecordClass record_class) {
+  const RecordFormat& format = formats_.get_format(type, record_class);
+  const RecordRows row = get_row();
+  std::fill_n(words_.begin(), RecordRows::count_arrays(format.values.size()), 0);
+  *row.get_ages() = 1;
+  read_values(type, record_class, format);
+  return format;
+}
 
-HWY_EXPORT(read_symbols);
+void RecordReader::apply_absolute(const TypePlan& type, std::size_t slot) {
+  const RecordFormat& format = read_addition(type, RecordClass::kAbsolute);
+  for (std::size_t index = 0; index < format.column_count; ++index) {
+    const ValueFormat& value = format.values[index];
+    WorldAccess::get_words(view_)[value.column->first_word + slot] =
+        *get_row().get_residuals(index) & static_cast<std::int32_t>(value.mask);
+  }
+}
 
-void read_records(BitReader& reader, const RecordTable& table, std::size_t record_count,
-                  std::span<ValueRun> symbols, PrefetchQueue& prefetches,
-                  std::uint64_t* bit_counts) {
-  HWY_DYNAMIC_DISPATCH(read_symbols)(reader, table, record_count, symbols, prefetches, bit_counts);
+void RecordReader::apply_spawn(const CodecPlan& plan, const TypePlan& type, std::size_t slot,
+                               Word spawn_age, ConstMaskSpan kept) {
+  const RecordFormat& format = read_addition(type, RecordClass::kSpawn);
+  const auto anchor_index =
+      static_cast<std::uint16_t>(*get_row().get_residuals(format.column_count));
+  if (anchor_index >= plan.layout->index_count || !test_bit(kept, anchor_index) ||
+      !formats_.can_be_anchor(plan.get_type_at(anchor_index))) {
+    reader_.fail();
+    return;
+  }
+  const Anchor anchor = read_anchor(plan, view_, anchor_index, spawn_age);
+  for (std::size_t index = 0; index < format.column_count; ++index) {
+    const ColumnPlan& column = *format.values[index].column;
+    const Word value = static_cast<Word>(*get_row().get_residuals(index)) +
+                       anchor.get_origin(type, column, view_, slot, spawn_age);
+    WorldAccess::get_words(view_)[column.first_word + slot] =
+        static_cast<std::int32_t>(value & column.value_mask);
+  }
 }
 
 }  // namespace tickwire
-#endif

@@ -1,7 +1,7 @@
 // Classifies the objects that appear and disappear between two applied views.
 #pragma once
 
-#include <optional>
+#include <algorithm>
 
 #include "snapshot/format/codec_plan.h"
 #include "tickwire/view_change.h"
@@ -16,10 +16,16 @@ struct LifetimeChanges {
         departed(layout),
         departed_generations(layout.index_count) {}
 
+  void reset(bool has_baseline_view) {
+    has_baseline = has_baseline_view;
+    std::ranges::fill(spawned.get_words(), 0);
+    std::ranges::fill(departed.get_words(), 0);
+  }
+
   bool has_baseline = false;  // Without one, a payload says nothing.
-  ObjectMask spawned;         // Objects of the view that were created after the baseline.
+  ObjectMask spawned;         // The indices at which a chunk has added a new object.
   std::vector<std::uint8_t> spawn_ages;
-  ObjectMask departed;  // Live objects that were in a view since the baseline, and are not now.
+  ObjectMask departed;  // The objects that a chunk has removed while they were alive.
   std::vector<std::uint16_t> departed_generations;
 };
 

@@ -58,14 +58,12 @@ namespace tickwire {
 
 HWY_EXPORT(advance_motion);
 
-void advance_view(const CodecPlan& plan, Word age, World& view) {
-  for (const TypePlan& type : plan.types) {
-    for (const Motion& motion : type.motions) {
-      HWY_DYNAMIC_DISPATCH(advance_motion)
-      (type, motion, age, WorldAccess::get_generations(view).data() + type.range.first_index,
-       view.get_column({type.id, motion.position_column}).data(),
-       view.get_column({type.id, motion.velocity_column}).data());
-    }
+void advance_objects(const TypePlan& type, Word age, World& view) {
+  for (const Motion& motion : type.motions) {
+    HWY_DYNAMIC_DISPATCH(advance_motion)
+    (type, motion, age, WorldAccess::get_generations(view).data() + type.range.first_index,
+     view.get_column({type.id, motion.position_column}).data(),
+     view.get_column({type.id, motion.velocity_column}).data());
   }
 }
 

@@ -1,11 +1,11 @@
-// The view that a payload corrects.
+// Applies the motion model to a view.
 #pragma once
 
 #include "snapshot/format/codec_plan.h"
 
 namespace tickwire {
 
-// Advances the objects of `view` by `age` ticks of the motion model. Free slots stay zero.
-void advance_view(const CodecPlan& plan, Word age, World& view);
+// Moves the objects of `type` forward by `age` ticks. Free slots must have generation 0.
+void advance_objects(const TypePlan& type, Word age, World& view);
 
 }  // namespace tickwire

@@ -1,68 +1,185 @@
 #include "snapshot/encoder/adaptive_tables.h"
 
-#include <algorithm>
-
 namespace tickwire {
 namespace {
 
-// A fit takes tens of microseconds, so this bounds its effect on a tick.
-constexpr int kMaxFitsPerTick = 2;
-constexpr std::uint32_t kMinFitInterval = 64;
-constexpr std::uint32_t kMaxFitInterval = 512;
-// A fit that saves more than this share is repeated soon, because the game may be changing.
-constexpr double kLargeGainShare = 0.1;
+// These bound the time that fitting adds to a tick.
+constexpr std::int64_t kRoughFitRowsPerTick = 256;
+constexpr std::int64_t kMinFittedRowsPerTick = 192;
+constexpr std::int64_t kEncodedRowsPerFittedRow = 16;
+// A sample spans several ticks, because the records of one are correlated.
+constexpr std::size_t kMaxRowsPerBatch = 48;
+constexpr std::size_t kMaxEarlyRowsPerBatch = 160;  // For the rough fit.
+constexpr std::size_t kMaxSampleWordCount = 16 * kMaxSampleRowCount;
+constexpr std::uint32_t kMinTargetRowCount = 32;
+constexpr std::uint32_t kSampleGrowthFactor = 7;
+constexpr std::uint32_t kMinPauseTicks = 128;
+constexpr std::uint32_t kMaxPauseTicks = 4096;
+// Every client must be sent a new table, so it has to save this share.
+constexpr double kMinGainShare = 0.01;
+// After a fit that saves more than this share, the game may still be changing.
+constexpr double kLargeGainShare = 0.08;
+
+std::size_t count_row_words(const RecordFormat& format) {
+  return RecordRows::count_arrays(format.source_count) + 1;
+}
+
+std::uint32_t get_max_row_count(const RecordFormat& format) {
+  return static_cast<std::uint32_t>(
+      std::min(kMaxSampleRowCount, kMaxSampleWordCount / count_row_words(format)));
+}
 
 }  // namespace
 
-AdaptiveTables::AdaptiveTables(const CodecPlan& plan, Tick first_tick)
-    : codebook_(plan, first_tick),
-      schedules_(plan.types.size() * kTablesPerType),
-      used_(schedules_.size() / 64 + 1) {
-  changed_table_.codes.reserve(kMaxValueCount);
+AdaptiveTables::AdaptiveTables(const CodecPlan& plan, const RecordFormats& formats)
+    : plan_(plan),
+      formats_(formats),
+      entries_(plan.types.size() * kTablesPerType),
+      versions_(entries_.size()) {
+  queue_.reserve(entries_.size());
+  draft_.reserve(plan.max_public_column_count + 2);
 }
 
 void AdaptiveTables::start_tick(Tick tick) {
-  if (std::exchange(tick_, tick) != tick) {
-    remaining_fit_count_ = kMaxFitsPerTick;
+  if (std::exchange(tick_, tick) == tick) {
+    return;
+  }
+  rough_fit_budget_ = kRoughFitRowsPerTick;
+  row_budget_ = std::min(row_budget_, std::int64_t{0}) + kMinFittedRowsPerTick +
+                std::exchange(encoded_row_count_, 0) / kEncodedRowsPerFittedRow;
+  while (row_budget_ > 0 && !queue_.empty()) {
+    fit_next_value();
   }
 }
 
-void AdaptiveTables::prefetch_tables() {
-  for_each_bit(used_, [&](std::size_t index) {
-    prefetch_object(schedules_[index]);
-    prefetch_elements(get_table(index).codes);
-  });
-  std::ranges::fill(used_, 0);
-}
-
-bool AdaptiveTables::is_fit_due(std::size_t index, std::size_t record_count) {
-  set_bit(used_, index);
-  const FitSchedule& schedule = schedules_[index];
-  return remaining_fit_count_ > 0 &&
-         (*tick_ >= schedule.next_tick || record_count > 2 * schedule.record_count + 4);
-}
-
-void AdaptiveTables::finish_fit(std::size_t index, std::size_t record_count,
-                                const RecordTable& fitted, FitResult result) {
-  --remaining_fit_count_;
-  if (fitted != get_table(index)) {
-    codebook_.set_table(index, fitted, *tick_);
+const RecordTable& AdaptiveTables::prepare_table(std::size_t index, const RecordRows& rows,
+                                                 const std::uint16_t* slots) {
+  Entry& entry = entries_[index];
+  encoded_row_count_ += static_cast<std::int64_t>(rows.row_count);
+  entry.waiting_row_count += entry.is_queued ? rows.row_count : 0;
+  if (entry.is_queued || get_format(index).values.empty() || *tick_ < entry.sampling_tick) {
+    return entry.table;
   }
-  FitSchedule& schedule = schedules_[index];
-  const bool is_gain_large = result.new_bits < result.old_bits * (1 - kLargeGainShare);
-  schedule.interval = std::clamp(is_gain_large ? schedule.interval : schedule.interval * 4,
-                                 kMinFitInterval, kMaxFitInterval);
-  schedule.next_tick = *tick_ + schedule.interval;
-  schedule.record_count = static_cast<std::uint32_t>(record_count);
+  const RecordFormat& format = get_format(index);
+  add_rows(index, rows, slots);
+  // The budget only falls within a tick, so no earlier batch of this tick has used the defaults.
+  if (entry.table.empty() && rough_fit_budget_ > 0) {
+    rough_fit_budget_ -= std::max(entry.row_count, kMinTargetRowCount);
+    const RecordSample sample = load_sample(index);
+    for (std::size_t value = 0; value < format.values.size(); ++value) {
+      entry.table.push_back(fit_value(sample, value).model);
+    }
+    advance_version(index);
+    entry.target_row_count = std::max(kSampleGrowthFactor * entry.row_count, kMinTargetRowCount);
+  }
+  if (!entry.table.empty() &&
+      entry.row_count >= std::min(entry.target_row_count, get_max_row_count(format))) {
+    entry.is_queued = true;
+    entry.waiting_row_count = 0;
+    queue_.push_back(static_cast<std::uint16_t>(index));
+  }
+  return entry.table;
 }
 
-void AdaptiveTables::release_constant(std::size_t index, std::size_t value_index) {
-  changed_table_ = get_table(index);
-  changed_table_.codes[value_index] = {changed_table_.codes[value_index].predictor};
-  codebook_.set_table(index, changed_table_, *tick_);
-  // A constant can come from an unrepresentative sample, in which case its predictor is poor too.
-  FitSchedule& schedule = schedules_[index];
-  schedule.next_tick = std::min(schedule.next_tick, *tick_ + schedule.interval / 2);
+void AdaptiveTables::discard_update_tables(const TypePlan& type) {
+  const std::size_t first = locate_table(type, RecordClass::kFollowUp);
+  for (std::size_t index = first; index <= first + 2 * kAgeRangeCount; ++index) {
+    if (!queue_.empty() && queue_.front() == index) {
+      draft_.clear();
+    }
+    std::erase(queue_, index);
+    entries_[index] = {};
+    versions_[index] = 0;
+  }
+}
+
+const RecordFormat& AdaptiveTables::get_format(std::size_t index) const {
+  return formats_.get_format(plan_.types[index / kTablesPerType], get_table_class(index));
+}
+
+void AdaptiveTables::add_rows(std::size_t index, const RecordRows& rows,
+                              const std::uint16_t* slots) {
+  Entry& entry = entries_[index];
+  const RecordFormat& format = get_format(index);
+  const std::size_t word_count = count_row_words(format);
+  const std::size_t max_count = get_max_row_count(format);
+  entry.sample.reserve(max_count * word_count);
+  const std::size_t count =
+      std::min({rows.row_count, entry.table.empty() ? kMaxEarlyRowsPerBatch : kMaxRowsPerBatch,
+                max_count - entry.row_count});
+  for (std::size_t step = 0; step < count; ++step, ++entry.row_count) {
+    const std::size_t row = (step * rows.row_count / count + *tick_) % rows.row_count;
+    for (std::size_t array = 0; array + 1 < word_count; ++array) {
+      entry.sample.push_back(rows.words[array * rows.stride + row]);
+    }
+    entry.sample.push_back(slots[row]);
+  }
+}
+
+RecordSample AdaptiveTables::load_sample(std::size_t index) const {
+  thread_local std::vector<std::int32_t> words(kMaxSampleWordCount);
+  const Entry& entry = entries_[index];
+  const RecordFormat& format = get_format(index);
+  const std::size_t word_count = count_row_words(format);
+  const std::size_t row_count = entry.row_count;
+  std::int32_t* const output = words.data();
+  for (std::size_t array = 0; array < word_count; ++array) {
+    for (std::size_t row = 0; row < row_count; ++row) {
+      output[array * row_count + row] = entry.sample[row * word_count + array];
+    }
+  }
+  return {format, {output, row_count, row_count}, output + (word_count - 1) * row_count};
+}
+
+void AdaptiveTables::fit_next_value() {
+  if (draft_.empty()) {
+    // A table is urgent if it is much used, and if a small sample has made it.
+    std::iter_swap(queue_.begin(), std::ranges::max_element(queue_, {}, [&](std::size_t index) {
+                     return entries_[index].waiting_row_count * kMaxSampleRowCount /
+                            entries_[index].row_count;
+                   }));
+  }
+  const std::size_t index = queue_.front();
+  const Entry& entry = entries_[index];
+  const RecordSample sample = load_sample(index);
+  const std::size_t value = draft_.size();
+  if (value == 0) {
+    old_bit_count_ = new_bit_count_ = 0;
+  }
+  const ModelFit fit = fit_value(sample, value);
+  const double old_bit_count = count_value_bits(sample, value, entry.table[value]);
+  draft_.push_back(fit.bit_count < old_bit_count ? fit.model : entry.table[value]);
+  old_bit_count_ += old_bit_count;
+  new_bit_count_ += std::min(fit.bit_count, old_bit_count);
+  row_budget_ -= entry.row_count;
+  if (draft_.size() == entry.table.size()) {
+    finish_fit(index);
+  }
+}
+
+void AdaptiveTables::finish_fit(std::size_t index) {
+  Entry& entry = entries_[index];
+  const double gain_share = 1 - new_bit_count_ / old_bit_count_;
+  if (gain_share > kMinGainShare) {
+    entry.table = draft_;
+    advance_version(index);
+  }
+  draft_.clear();
+  queue_.erase(queue_.begin());
+  entry.is_queued = false;
+  if (entry.row_count < get_max_row_count(get_format(index))) {
+    entry.target_row_count = kSampleGrowthFactor * entry.row_count;
+    return;
+  }
+  entry.pause_ticks = std::clamp(gain_share > kLargeGainShare ? 0 : 4 * entry.pause_ticks,
+                                 kMinPauseTicks, kMaxPauseTicks);
+  entry.sampling_tick = *tick_ + entry.pause_ticks;
+  entry.row_count = 0;
+  entry.sample.clear();
+}
+
+void AdaptiveTables::advance_version(std::size_t index) {
+  versions_[index] = static_cast<std::uint16_t>(versions_[index] % UINT16_MAX + 1);
 }
 
 }  // namespace tickwire

@@ -1,48 +1,64 @@
-// The code tables of one match on its primary, and when each is fitted.
+// The record tables of one match on its primary, and when each is fitted.
 #pragma once
 
-#include "snapshot/encoder/record_packer.h"
-#include "snapshot/encoder/table_fitter.h"
-#include "snapshot/format/codebook.h"
+#include "snapshot/encoder/model_fitter.h"
 
 namespace tickwire {
 
-// Each table is fitted when it is first used, and then at growing intervals for as long as fitting
-// gains little.
+// A table gets a rough fit when it is first used. It is then fitted to growing samples of the
+// records that it encodes, and at growing intervals for as long as that gains little.
 class AdaptiveTables {
  public:
-  AdaptiveTables(const CodecPlan& plan, Tick first_tick);
+  // The arguments must outlive the tables.
+  AdaptiveTables(const CodecPlan& plan, const RecordFormats& formats);
 
-  // Does nothing if `tick` is the current one.
+  // Continues the pending fits, within a budget. Does nothing if `tick` is the current one.
   void start_tick(Tick tick);
+  // Samples `rows`, whose objects are `slots`, and returns the table to encode them with. A table
+  // stays the same from its first use in a tick to the next tick.
+  const RecordTable& prepare_table(std::size_t index, const RecordRows& rows,
+                                   const std::uint16_t* slots);
+  // Call it when the direct columns of `type` have changed.
+  void discard_update_tables(const TypePlan& type);
 
-  [[nodiscard]] const CodebookSender& get_codebook() const { return codebook_; }
   [[nodiscard]] const RecordTable& get_table(std::size_t index) const {
-    return codebook_.get_table(index);
+    return entries_[index].table;
   }
-  // Prefetches the tables that were used in the previous tick.
-  void prefetch_tables();
-
-  // True if the table should be fitted to its `record_count` records now.
-  [[nodiscard]] bool is_fit_due(std::size_t index, std::size_t record_count);
-  void finish_fit(std::size_t index, std::size_t record_count, const RecordTable& fitted,
-                  FitResult result);
-  // Gives a code to the value `value_index`, which the table held constant.
-  void release_constant(std::size_t index, std::size_t value_index);
+  // By table: 0 while it is empty, and another number after each change.
+  [[nodiscard]] std::span<const std::uint16_t> get_versions() const { return versions_; }
 
  private:
-  struct FitSchedule {
-    Tick next_tick = 0;
-    std::uint32_t interval = 0;
-    std::uint32_t record_count = 0;  // At the last fit.
+  struct Entry {
+    RecordTable table;
+    Tick sampling_tick = 0;  // Rows are sampled from this tick on, until there are enough.
+    std::uint32_t pause_ticks = 0;
+    std::uint32_t row_count = 0;
+    std::uint32_t target_row_count = 0;
+    std::size_t waiting_row_count = 0;  // Encoded since it was queued.
+    bool is_queued = false;
+    std::vector<std::int32_t> sample;  // By row: the arrays of RecordRows, and then the slot.
   };
 
-  CodebookSender codebook_;
-  std::vector<FitSchedule> schedules_;  // By table.
-  std::vector<std::uint64_t> used_;     // A mask of the tables that this tick has used.
-  RecordTable changed_table_;
+  [[nodiscard]] const RecordFormat& get_format(std::size_t index) const;
+  void add_rows(std::size_t index, const RecordRows& rows, const std::uint16_t* slots);
+  // The result is valid until the thread's next call.
+  [[nodiscard]] RecordSample load_sample(std::size_t index) const;
+  void fit_next_value();
+  void finish_fit(std::size_t index);
+  void advance_version(std::size_t index);
+
+  const CodecPlan& plan_;
+  const RecordFormats& formats_;
+  std::vector<Entry> entries_;
+  std::vector<std::uint16_t> versions_;
   std::optional<Tick> tick_;
-  int remaining_fit_count_ = 0;  // In this tick.
+  std::int64_t rough_fit_budget_ = 0;   // In this tick.
+  std::int64_t encoded_row_count_ = 0;  // In this tick.
+  std::int64_t row_budget_ = 0;         // For the values of queued tables.
+  std::vector<std::uint16_t> queue_;    // The tables whose samples are complete.
+  RecordTable draft_;                   // The values of the first of those that have been fitted.
+  double old_bit_count_ = 0;            // Of those values.
+  double new_bit_count_ = 0;
 };
 
 }  // namespace tickwire

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "snapshot/format/record_model.h"
+#include "snapshot/format/record_format.h"
 #include "world/whole_world_rule.h"
 #include "world/world_access.h"
 
@@ -35,42 +35,19 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace tickwire {
+namespace {
 
 HWY_EXPORT(find_nearest);
+
+// An anchor strays from its extrapolation, so older objects gain nothing from one.
+constexpr Word kMaxAnchoredAge = 64;
+
+}  // namespace
 
 AnchorFinder::AnchorFinder(const TickHistory& history)
     : plan_(history.get_plan()),
       world_(history.get_newest_world()),
-      hides_objects_(!is_whole_world_rule(history.get_rule())),
-      choices_(plan_.layout->index_count) {}
-
-void AnchorFinder::find_anchors(const ChangeWindow& window, std::size_t age, MaskSpan anchored,
-                                std::span<std::int32_t> anchor_indices) {
-  const ConstMaskSpan replaced = window.get_replaced(age);
-  for (std::size_t block = 0; block < plan_.block_count; ++block) {
-    anchored[block] = plan_.get_type_at(block * 64).has_axes
-                          ? replaced[block] & world_.get_alive_mask().get_words()[block]
-                          : 0;
-    if (anchored[block] != 0) {
-      prefetch_elements(std::span(choices_).subspan(block * 64, 64));
-    }
-  }
-  const std::span spawn_ages = window.get_spawn_ages();
-  std::optional<Avatars> avatars;
-  for_each_bit(anchored, [&](std::size_t index) {
-    Choice& choice = choices_[index];
-    if (const std::uint16_t generation = world_.get_id(index).generation;
-        choice.generation != generation) {
-      choice = {generation, select_avatar(index, spawn_ages[index], avatars)};
-    }
-    anchor_indices[index] = choice.avatar.index;
-    if (!world_.contains(choice.avatar) ||
-        spawn_ages[choice.avatar.index] <=
-            std::max<std::size_t>(spawn_ages[index], kTypicalAnchoredAge - 1)) {
-      anchored[index / 64] ^= std::uint64_t{1} << (index % 64);
-    }
-  });
-}
+      hides_objects_(!is_whole_world_rule(history.get_rule())) {}
 
 void AnchorFinder::list_avatars(Avatars& avatars) const {
   for (const Viewer& viewer : WorldAccess::get_viewers(world_)) {
@@ -87,10 +64,10 @@ void AnchorFinder::list_avatars(Avatars& avatars) const {
   }
 }
 
-// Returns the avatar of the object's owner, or else the one nearest to where the object started.
-// Lists `avatars` when they are first needed.
-ObjectId AnchorFinder::select_avatar(std::size_t index, Word spawn_age,
-                                     std::optional<Avatars>& avatars) const {
+ObjectId AnchorFinder::find_anchor(std::size_t index, Word spawn_age) {
+  if (spawn_age >= kMaxAnchoredAge || !plan_.get_type_at(index).has_axes) {
+    return {};
+  }
   const std::span viewers = WorldAccess::get_viewers(world_);
   const PlayerIndex owner = world_.get_owner(world_.get_id(index));
   if (owner < viewers.size() && has_position(viewers[owner].avatar)) {
@@ -100,16 +77,16 @@ ObjectId AnchorFinder::select_avatar(std::size_t index, Word spawn_age,
   if (hides_objects_) {
     return {};
   }
-  if (!avatars) {
-    list_avatars(avatars.emplace());
+  if (!avatars_) {
+    list_avatars(avatars_.emplace());
   }
-  if (avatars->count == 0) {
+  if (avatars_->count == 0) {
     return {};
   }
   const Anchor origin = read_anchor(plan_, world_, index, spawn_age);
-  return avatars->ids[HWY_DYNAMIC_DISPATCH(find_nearest)(
-      avatars->coordinates[0].data(), avatars->coordinates[1].data(),
-      static_cast<Word>(avatars->count), origin.position[0], origin.position[1])];
+  return avatars_->ids[HWY_DYNAMIC_DISPATCH(find_nearest)(
+      avatars_->coordinates[0].data(), avatars_->coordinates[1].data(),
+      static_cast<Word>(avatars_->count), origin.position[0], origin.position[1])];
 }
 
 bool AnchorFinder::has_position(ObjectId id) const {

@@ -9,7 +9,7 @@
 #define HWY_TARGET_INCLUDE "snapshot/encoder/change_window.cpp"
 #include <hwy/foreach_target.h>
 
-#include "snapshot/kernels/bit_list-inl.h"
+#include "world/simd-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
@@ -61,23 +61,6 @@ void clear_residuals(std::span<std::uint8_t> dirty_flags, std::int32_t* residual
   }
 }
 
-// Adds the masks of `record` to `changes`, and sets `ages` to `age` for the objects that had no
-// public change yet.
-void add_changes(const TickRecord& record, std::int32_t age, MaskBuffer* changes,
-                 std::int32_t* ages) {
-  const ConstMaskSpan changed = record[kPublicChanges];
-  MaskBuffer added;
-  for (std::size_t block = 0; block < changed.size(); ++block) {
-    added[block] = changed[block] & ~changes[kPublicChanges][block];
-  }
-  for_each_rare_bit(std::span(added).first(changed.size()),
-                    [=](std::size_t index) { ages[index] = age; });
-  for (std::size_t section = 0; section <= kChangedColumns; ++section) {
-    std::ranges::transform(record[section], changes[section], changes[section].begin(),
-                           std::bit_or());
-  }
-}
-
 }  // namespace tickwire::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -87,9 +70,22 @@ namespace {
 
 HWY_EXPORT(add_residuals);
 HWY_EXPORT(clear_residuals);
-HWY_EXPORT(add_changes);
 
 }  // namespace
+
+void ChangeWindow::reset_residuals(const WorldLayout& layout) {
+  HWY_DYNAMIC_DISPATCH(clear_residuals)(dirty_flags_, residuals_.data());
+  grow_to(residuals_, layout.word_count);
+  dirty_flags_.resize(layout.word_count / 64);
+}
+
+void ChangeWindow::load_previous_tick(const TickHistory& history) {
+  const CodecPlan& plan = history.get_plan();
+  reset_residuals(*plan.layout);
+  HWY_DYNAMIC_DISPATCH(add_residuals)
+  (history.get_log().get_record(1), plan.couplings.data(), 1, residuals_.data(),
+   dirty_flags_.data());
+}
 
 void ChangeWindow::start_tick(const TickHistory& history) {
   const CodecPlan& plan = history.get_plan();
@@ -97,10 +93,8 @@ void ChangeWindow::start_tick(const TickHistory& history) {
   history_ = &history;
   block_count_ = plan.block_count;
   age_ = scanned_age_ = 0;
-  HWY_DYNAMIC_DISPATCH(clear_residuals)(dirty_flags_, residuals_.data());
-  grow_to(residuals_, layout.word_count);
-  dirty_flags_.resize(layout.word_count / 64);
-  grow_to(change_ages_, layout.index_count);
+  reset_residuals(layout);
+  grow_to(old_generations_, layout.index_count);
   grow_to(replaced_, (kMaxBaselineAge + 1) * block_count_);
   for (std::size_t section = 0; section < changes_.size(); ++section) {
     std::fill_n(changes_[section].begin(), get_mask_size(plan, section), 0);
@@ -135,7 +129,10 @@ void ChangeWindow::scan_ticks(std::size_t age) {
     std::uint8_t* spawn_ages = spawn_ages_.data();
     const auto scanned_age = static_cast<std::uint8_t>(scanned_age_);
     for (const std::uint64_t entry : record[kOldIdentities]) {
-      const std::size_t index = std::bit_cast<OldIdentity>(entry).index;
+      const auto [index, generation, was_alive] = std::bit_cast<OldIdentity>(entry);
+      if (scanned_age == 0) {
+        old_generations_[index] = generation;
+      }
       spawn_ages[index] = std::min(spawn_ages[index], scanned_age);
       set_bit(replaced, index);
     }
@@ -148,8 +145,10 @@ void ChangeWindow::add_record(const TickRecord& record) {
   const auto age = static_cast<Word>(age_);
   HWY_DYNAMIC_DISPATCH(add_residuals)
   (record, history_->get_plan().couplings.data(), age + 1, residuals_.data(), dirty_flags_.data());
-  HWY_DYNAMIC_DISPATCH(add_changes)(record, static_cast<std::int32_t>(age), changes_.data(),
-                                    change_ages_.data());
+  for (std::size_t section = 0; section < changes_.size(); ++section) {
+    std::ranges::transform(record[section], changes_[section], changes_[section].begin(),
+                           std::bit_or());
+  }
   restore_viewers(record, viewers_);
 }
 

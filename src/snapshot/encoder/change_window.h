@@ -12,6 +12,9 @@ class ChangeWindow {
   // Empties the window. `history` must stay valid and unchanged until the next call.
   void start_tick(const TickHistory& history);
 
+  // Makes the window the one tick before the newest, of which only the residuals are valid.
+  void load_previous_tick(const TickHistory& history);
+
   // Makes the baseline the tick `age` ticks before the newest. Requires `age >= get_age()`.
   void extend_to(std::size_t age);
   [[nodiscard]] std::size_t get_age() const { return age_; }
@@ -27,8 +30,6 @@ class ChangeWindow {
   [[nodiscard]] ConstMaskSpan get_changes(LogSection section) const {
     return std::span(changes_[section]).first(block_count_);
   }
-  // By object index, for objects with public changes: the age of the newest. 0 is the newest tick.
-  [[nodiscard]] std::span<const std::int32_t> get_change_ages() const { return change_ages_; }
   [[nodiscard]] const Viewer& get_baseline_viewer(PlayerIndex viewer) const {
     return viewers_[viewer];
   }
@@ -42,11 +43,16 @@ class ChangeWindow {
   // By object index: the age of the newest scanned tick with a spawn or despawn at it, and
   // otherwise a number above every age.
   [[nodiscard]] std::span<const std::uint8_t> get_spawn_ages() const { return spawn_ages_; }
+  // The generation before the newest tick, of an index whose spawn age is 0.
+  [[nodiscard]] std::uint16_t get_old_generation(std::size_t index) const {
+    return old_generations_[index];
+  }
   [[nodiscard]] ConstMaskSpan get_scanned_private_changes() const {
     return std::span(scanned_private_changes_).first(block_count_);
   }
 
  private:
+  void reset_residuals(const WorldLayout& layout);
   void add_record(const TickRecord& record);
 
   const TickHistory* history_ = nullptr;
@@ -56,11 +62,11 @@ class ChangeWindow {
   // By word index / 64: 1 if those residuals may be nonzero.
   std::vector<std::uint8_t> dirty_flags_;
   std::array<MaskBuffer, kChangedColumns + 1> changes_;
-  AlignedVector<std::int32_t> change_ages_;
   std::vector<Viewer> viewers_;
   std::size_t scanned_age_ = 0;
   std::vector<std::uint64_t> replaced_;  // One mask per age.
   std::vector<std::uint8_t> spawn_ages_;
+  std::vector<std::uint16_t> old_generations_;
   MaskBuffer scanned_private_changes_;
 };
 

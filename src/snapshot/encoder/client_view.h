@@ -1,26 +1,63 @@
 // What the encoder computes for one snapshot before it writes the payload.
 #pragma once
 
+#include "snapshot/encoder/viewer_stream.h"
 #include "snapshot/format/codec_plan.h"
-#include "world/bit_set.h"
 
 namespace tickwire {
 
-// All masks are followed by kMaskPadding readable words. The first of those after `kept` is zero.
+// A part of one of the lists that all views of a call share.
+struct ListRange {
+  template <class Value>
+  [[nodiscard]] std::span<const Value> select(const std::vector<Value>& list) const {
+    return std::span(list).subspan(first, end - first);
+  }
+
+  std::size_t first = 0;
+  std::size_t end = 0;
+};
+
+struct ChunkPlan {
+  std::size_t age = 0;  // Of the view that it starts from; 0 for none.
+  MaskSpan previous;    // The objects of that view.
+  MaskSpan kept;        // Those that stay in the view. All other visible objects are added.
+  // The objects that the previous chunk has updated, if this one can have follow-ups.
+  ConstMaskSpan updated;
+  bool restarts = true;
+  // A client may apply it together with the chunks of this many ticks. At least `age`.
+  std::size_t horizon = 0;
+  ListRange additions;  // In ViewLists::additions.
+};
+
+// An object with direct columns that a chunk after the baseline has added.
+struct RecentAddition {
+  std::uint16_t index = 0;
+  std::uint16_t age = 0;  // Of the end of that chunk; at least 1.
+};
+
+struct ViewLists {
+  std::vector<std::uint16_t> additions;
+  std::vector<RecentAddition> recent_additions;
+  Bytes viewer_sections;
+};
+
+// All masks are followed by kMaskPadding readable words.
 struct ClientView {
   std::size_t request_index = 0;
   PlayerIndex viewer = 0;
-  std::size_t age = 0;           // Of the baseline; 0 without one.
-  std::size_t retained_age = 0;  // Of the oldest baseline that a later view may have.
+  std::size_t age = 0;  // Of the baseline; 0 without one.
+  ViewerStream* stream = nullptr;
+  // The baseline is no boundary of the stream, so the payload has `standalone_chunk` instead.
+  bool is_standalone = false;
+  ChunkPlan stream_chunk;      // With age 0 if the stream gets no chunk.
+  ChunkPlan standalone_chunk;  // Its `kept` is that of the view.
   MaskSpan visible;
-  MaskSpan baseline;  // Zero without a baseline.
-  MaskSpan kept;      // The objects that are in both views.
+  MaskSpan kept;  // The objects that have been in the view since the baseline.
   // The visible objects of which the viewer receives private columns. It may lack those whose
   // private columns have been zero since the baseline.
   MaskSpan private_visible;
-  // Live objects that were only in views between the baseline and this one. The client may hold
-  // such a view, and takes an object that disappears without notice for despawned.
-  std::span<const ObjectId> departures;
+  ListRange recent_additions;  // The newest first.
+  ListRange viewer_section;
   Word checksum = 0;
 };
 

@@ -3,19 +3,25 @@
 #include <algorithm>
 #include <numeric>
 
-#include "snapshot/encoder/mask_cache.h"
+#include "snapshot/encoder/column_classifier.h"
 #include "snapshot/encoder/object_hashes.h"
 #include "snapshot/encoder/payload_writer.h"
+#include "snapshot/encoder/viewer_section.h"
 
 namespace tickwire {
 namespace {
 
-constexpr std::size_t kMinDepartureCapacity = 1024;
+constexpr std::size_t kMinListCapacity = 2048;
+constexpr std::size_t kMasksPerView = 5;
 
 // What one call of the encoder computes. A worker returns to a match only after all its others, so
 // memory of the match's own would have left the cache.
 struct Workspace {
-  Workspace() { departures.reserve(kMinDepartureCapacity); }
+  Workspace() {
+    lists.additions.reserve(kMinListCapacity);
+    lists.recent_additions.reserve(kMinListCapacity);
+    lists.viewer_sections.reserve(kMinListCapacity);
+  }
 
   // Fills `views` in ascending order of age.
   void list_views(const TickHistory& history, std::span<const SnapshotRequest> requests) {
@@ -30,7 +36,7 @@ struct Workspace {
     }
     std::partial_sum(positions.begin(), positions.end(), positions.begin());
     const std::size_t stride = plan.block_count / 8 * 8 + 8;
-    grow_to(masks, 4 * stride * requests.size() + kMaskPadding);
+    grow_to(masks, kMasksPerView * stride * requests.size() + kMaskPadding);
     views.resize(requests.size());
     for (std::size_t index = 0; index < requests.size(); ++index) {
       const SnapshotRequest& request = requests[index];
@@ -40,43 +46,42 @@ struct Workspace {
         return std::span(masks).subspan((kind * requests.size() + position) * stride,
                                         plan.block_count);
       };
-      const Tick retained_age = age == 0 || !request.acknowledged
-                                    ? kMaxBaselineAge
-                                    : std::max(age, tick - std::min(tick, *request.acknowledged));
       views[position] = {.request_index = index,
                          .viewer = request.viewer,
                          .age = age,
-                         .retained_age = std::min({retained_age, kMaxBaselineAge, tick}),
+                         .stream_chunk = {.kept = get_mask(3)},
+                         .standalone_chunk = {.previous = get_mask(4)},
                          .visible = get_mask(0),
-                         .baseline = get_mask(1),
-                         .kept = get_mask(2),
-                         .private_visible = get_mask(3)};
-      get_mask(2).data()[plan.block_count] = 0;
+                         .kept = get_mask(1),
+                         .private_visible = get_mask(2)};
     }
+    lists.additions.clear();
+    lists.recent_additions.clear();
+    lists.viewer_sections.clear();
   }
 
-  void update_views(MaskCache& cache) {
-    std::array<std::size_t, kMaxPlayerCount + kMaxSpectatorCount + 1> offsets;
-    offsets[0] = 0;
-    departures.clear();
-    for (std::size_t index = 0; index < views.size(); ++index) {
-      cache.update_view(views[index], window, departures);
-      offsets[index + 1] = departures.size();
-    }
-    for (std::size_t index = 0; index < views.size(); ++index) {
-      views[index].departures = {departures.data() + offsets[index],
-                                 departures.data() + offsets[index + 1]};
+  // Moves the window through all ages that the views need.
+  void encode_records(const TickHistory& history) {
+    auto view = views.begin();
+    records.encode_additions();
+    for (std::size_t age = 0; age <= records.get_max_age(); ++age) {
+      if (age != 0) {
+        records.encode_updates(age);
+      }
+      for (; view != views.end() && view->age == age; ++view) {
+        view->viewer_section = write_viewer_section(history, window, *view, lists.viewer_sections);
+      }
     }
   }
 
   std::vector<ClientView> views;
   AlignedVector<std::uint64_t> masks;
-  std::vector<ObjectId> departures;
+  ViewLists lists;
   RadiusSelector selector;
   ChangeWindow window;
   ObjectHashes hashes;
   SharedRecords records;
-  std::unique_ptr<WriterScratch> writer = std::make_unique_for_overwrite<WriterScratch>();
+  WriterScratch writer;
 };
 
 Workspace& get_workspace() {
@@ -89,14 +94,38 @@ Workspace& get_workspace() {
 struct SnapshotEncoder::State {
   explicit State(const TickHistory& history)
       : epoch(history.get_epoch()),
-        tables(history.get_plan(), history.get_newest_world().get_tick()),
-        masks(history),
-        anchor_finder(history) {}
+        division(history.get_plan()),
+        classifier(history),
+        tables(history.get_plan(), division.formats),
+        planner(history, division) {}
+
+  void update_division(const TickHistory& history, Workspace& workspace) {
+    if (!classifier.sample_changes(division.formats, workspace.window,
+                                   workspace.records.get_builder())) {
+      return;
+    }
+    for (const TypePlan& type : history.get_plan().types) {
+      const ColumnSet current = division.formats.get_direct_columns(type);
+      const ColumnSet selected = classifier.select_direct_columns(type, current);
+      if (selected == current) {
+        continue;
+      }
+      division.formats.set_direct_columns(type, selected);
+      std::ranges::fill(get_blocks(MaskSpan(division.direct_objects), type.range),
+                        selected != 0 ? ~std::uint64_t{0} : 0);
+      ++division.version;
+      tables.discard_update_tables(type);
+      if ((current & ~selected) != 0) {
+        division.demotion_ticks[type.id.index] = history.get_newest_world().get_tick();
+      }
+    }
+  }
 
   std::uint64_t epoch;
+  ColumnDivision division;
+  ColumnClassifier classifier;
   AdaptiveTables tables;
-  MaskCache masks;
-  AnchorFinder anchor_finder;
+  ViewPlanner planner;
 };
 
 SnapshotEncoder::SnapshotEncoder(const TickHistory& history) : history_(history) {}
@@ -121,29 +150,30 @@ void SnapshotEncoder::encode(std::span<SnapshotRequest> requests, Bytes& output)
   ChangeWindow& window = workspace.window;
   SharedRecords& records = workspace.records;
 
-  state_->masks.select_objects(views, views.back().age, workspace.selector);
+  state_->update_division(history_, workspace);
+  state_->planner.select_objects(views, workspace.selector);
   state_->tables.start_tick(world.get_tick());
-  state_->tables.prefetch_tables();
   window.start_tick(history_);
   window.scan_ticks(views.back().age);
-  workspace.update_views(state_->masks);
+  records.start_tick(history_, state_->division.formats, window, state_->tables);
+  for (ClientView& view : views) {
+    state_->planner.plan_view(view, requests[view.request_index], window, workspace.lists);
+    records.add_view(view, workspace.lists);
+  }
   workspace.hashes.sum_views(plan, world, window.get_scanned_private_changes(), views);
-  records.start_tick(history_, window, state_->tables);
-  records.encode_additions(views, state_->anchor_finder);
+  workspace.encode_records(history_);
 
-  for (auto view = views.begin(); view != views.end(); ++view) {
-    if (view->age != window.get_age()) {
-      records.encode_updates(
-          {view, std::ranges::upper_bound(view, views.end(), view->age, {}, &ClientView::age)});
+  views.front().stream->prefetch_for_write();
+  for (const ClientView& view : views) {
+    if (&view != &views.back()) {
+      (&view)[1].stream->prefetch_for_write();
     }
-    const ByteSpan payload =
-        write_payload({plan, world, window, state_->tables.get_codebook(), records, *view,
-                       view == views.begin() ? nullptr : &view[-1]},
-                      *workspace.writer);
-    SnapshotRequest& request = requests[view->request_index];
+    SnapshotRequest& request = requests[view.request_index];
     request.offset = output.size();
-    request.size = payload.size();
-    output.insert(output.end(), payload.begin(), payload.end());
+    write_payload({plan, world, window, state_->division, state_->tables, records, workspace.lists,
+                   view, request},
+                  workspace.writer, output);
+    request.size = output.size() - request.offset;
   }
 }
 

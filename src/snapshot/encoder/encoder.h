@@ -14,15 +14,19 @@ struct SnapshotRequest {
   PlayerIndex viewer = 0;
   std::optional<Tick> baseline;
   // No later request has an older baseline than both this tick and `baseline`. Without it, the
-  // encoder keeps what exact view changes need for any baseline.
+  // encoder keeps the chunks for any baseline.
   std::optional<Tick> acknowledged;
+  // The payload is enough for a client that has one of the `depth` previous views that were encoded
+  // for it. One that has missed them all needs several payloads. With 0, the baseline is enough.
+  // Other values apply only if `baseline` equals `acknowledged`.
+  std::size_t depth = 0;
   // Set by the encoder: the position of the payload in the output.
   std::size_t offset = 0;
   std::size_t size = 0;
 };
 
-// Holds what it has sent to the clients of one match: their sets of objects, and the code tables.
-// Clients hold the tables of one encoder at a time, so create a new one at each promotion. All
+// Holds what it has sent to the clients of one match: their streams of chunks, and the tables.
+// Clients follow the stream of one encoder at a time, so create a new one at each promotion. All
 // encoders of a thread share their working memory.
 class SnapshotEncoder {
  public:

@@ -1,284 +1,302 @@
-// The sections that concern objects are first collected as a list of pieces, and then concatenated.
-// Neither step has an unpredictable branch per object.
-#define HWY_WANT_AVX3_DL
-
 #include "snapshot/encoder/payload_writer.h"
 
-#include <algorithm>
-
-#include "snapshot/encoder/private_columns.h"
-#include "snapshot/format/payload_format.h"
+#include "snapshot/format/window_code.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "snapshot/encoder/payload_writer.cpp"
 #include <hwy/foreach_target.h>
 
-#include "snapshot/encoder/subset_writer-inl.h"
-#include "snapshot/kernels/record_copy-inl.h"
+#include "snapshot/kernels/bit_list-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 namespace {
 
-using MaskTag = hn::CappedTag<std::uint64_t, kMaskPadding>;
-
-// Stores `combine(masks...)`, which takes and returns vectors of words, in `buffer`.
-template <class Combine, class... Masks>
-HWY_INLINE ConstMaskSpan compute_mask(std::size_t block_count, MaskBuffer& buffer, Combine combine,
-                                      const Masks*... masks) {
-  const MaskTag tag;
-  for (std::size_t block = 0; block < block_count; block += hn::Lanes(tag)) {
-    hn::Store(combine(hn::LoadU(tag, masks + block)...), tag, &buffer[block]);
-  }
-  return {buffer.data(), block_count};
+// Returns the slots of the members, which it stores in `slots`. Like the next function, it works on
+// a copy of the writer, which stays in registers.
+HWY_NOINLINE Indices append_subset(RangeWriter& output, SubsetModel& model, ConstMaskSpan set,
+                                   const std::uint64_t* members, IndexBuffer& slots) {
+  const Indices listed = list_bits({members, set.size()}, slots.data());
+  RangeWriter writer = output;
+  write_subset(writer, model, set, members, listed);
+  output = writer;
+  return listed;
 }
 
-Piece* append_header(const PayloadRequest& request, WriterScratch& scratch, Piece* output) {
-  const ClientView& view = request.view;
-  *output++ = make_piece(view.checksum, kChecksumBits);
-  if (request.previous_view != nullptr && request.previous_view->age == view.age) {
-    output = std::copy(scratch.table_changes.begin(), scratch.table_changes.end(), output);
-  } else {
-    Piece* const first =
-        std::exchange(output, request.codebook.append_changes(
-                                  view.age == 0 ? 0 : request.world.get_tick() - view.age, output));
-    scratch.table_changes.assign(first, output);
+HWY_NOINLINE void append_records(RangeWriter& output, const SharedRecords& records,
+                                 const RecordSet& set, const TypePlan& type, Indices slots) {
+  RangeWriter writer = output;
+  const Piece* const pieces = records.get_pieces();
+  const std::uint32_t* const first_pieces = set.first_pieces.data();
+  const std::size_t first_index = type.range.first_index;
+  for (const std::size_t slot : slots) {
+    write_record(writer, pieces, first_pieces[first_index + slot]);
   }
-  const Viewer& viewer = request.world.get_viewer(view.viewer);
-  const bool is_changed = viewer != request.get_baseline_viewer();
-  *output++ = make_piece(is_changed ? 1 : 0, 1);
-  if (is_changed) {
-    *output++ = make_piece(std::bit_cast<Word>(viewer.avatar), kAvatarBits);
-    *output++ = make_piece(viewer.group, kGroupBits);
-  }
-  return output;
+  output = writer;
 }
 
-// An addition implies the despawn of the baseline's object at its index, so that is no candidate.
-HWY_NOINLINE Piece* append_removals(const PayloadRequest& request, WriterScratch& scratch,
-                                    Piece* output) {
-  const ClientView& view = request.view;
-  const std::size_t block_count = request.plan.block_count;
-  const ConstMaskSpan removed = compute_mask(
-      block_count, scratch.members,
-      [](auto baseline, auto visible) HWY_ATTR { return hn::AndNot(visible, baseline); },
-      view.baseline.data(), view.visible.data());
-  const ConstMaskSpan candidates = compute_mask(
-      block_count, scratch.set, [](auto kept, auto members) HWY_ATTR { return kept | members; },
-      view.kept.data(), removed.data());
-  const Indices indices =
-      append_subset(candidates, removed, false, scratch.indices.data(), scratch.subset, output);
-  // An object has despawned if its index was freed after the baseline.
-  const std::uint8_t* spawn_ages = request.window.get_spawn_ages().data();
-  auto* ages = reinterpret_cast<std::uint8_t*>(scratch.addition_kinds.data());
-#pragma GCC unroll 4
-  for (std::size_t row = 0; row < indices.size(); ++row) {
-    ages[row] = spawn_ages[indices[row]];
-  }
-  const hn::CappedTag<std::uint8_t, 32> tag;
-  const auto max_age = hn::Set(tag, static_cast<std::uint8_t>(view.age - 1));
-  for (std::size_t row = 0; row < indices.size(); row += hn::Lanes(tag)) {
-    const auto vector = hn::LoadU(tag, ages + row);
-    const auto count = static_cast<unsigned>(std::min(indices.size() - row, hn::Lanes(tag)));
-    *output++ =
-        make_piece(to_bits(tag, hn::Min(vector, max_age) == vector) & make_low_mask(count), count);
-  }
-  return output;
-}
+class ChunkWriter {
+ public:
+  ChunkWriter(const PayloadRequest& request, const ChunkPlan& chunk, ChunkContext& context,
+              std::byte* output)
+      : request_(request), chunk_(chunk), context_(context), writer_(output) {}
 
-HWY_NOINLINE Piece* append_updates(const PayloadRequest& request, UpdateClass update_class,
-                                   WriterScratch& scratch, Piece* output) {
-  const SharedRecords& records = request.records;
-  const std::uint64_t* kept = request.view.kept.data();
-  const SharedRecords::UpdateSet& updated = records.get_updated(update_class);
-  const std::size_t block_count = request.plan.block_count;
-  const ConstMaskSpan members = compute_mask(
-      block_count, scratch.members, [](auto left, auto right) HWY_ATTR { return left & right; },
-      kept, updated.objects.data());
-  ConstMaskSpan set = request.view.kept;
-  // The outliers come first, and then are no candidates for the ordinary updates.
-  if (const auto& outliers = records.get_updated(UpdateClass::kOutlier);
-      update_class == UpdateClass::kOrdinary && outliers.types.any()) {
-    set = compute_mask(
-        block_count, scratch.set,
-        [](auto excluded, auto all) HWY_ATTR { return hn::AndNot(excluded, all); },
-        outliers.objects.data(), kept);
-  }
-  for (const TypePlan& type : request.plan.types) {
-    const std::size_t type_index = type.id.index;
-    if (!updated.types[type_index]) {
-      *output++ = make_piece(0, 1);
-      continue;
+  void write_header() {
+    const CodecPlan& plan = request_.plan;
+    writer_.write_flag(chunk_.restarts, kRestartProbability);
+    if (chunk_.restarts) {
+      context_.model.reset(plan.types.size(), plan.block_count);
+      context_.table_versions.assign(request_.tables.get_versions().size(), 0);
+      for (const TypePlan& type : plan.types) {
+        const ColumnSet columns = request_.division.formats.get_direct_columns(type);
+        writer_.write_number(static_cast<Word>(columns));
+        if (type.public_columns.size() > 32) {
+          writer_.write_number(static_cast<Word>(columns >> 32));
+        }
+      }
     }
-    const Indices indices = append_subset(
-        get_blocks(set, type.range), get_blocks(members, type.range),
-        updated.dense_types[type_index], scratch.indices.data(), scratch.subset, output);
-    output = (updated.long_types[type_index] ? append_long_records : append_short_records)(
-        records.get_updates(), type.range.first_index, indices, output);
+    const auto age = static_cast<Word>(chunk_.age);
+    writer_.write_flag(age != context_.model.age, context_.model.is_age_changed);
+    if (age != std::exchange(context_.model.age, age)) {
+      writer_.write_number(age);
+    }
   }
-  return output;
-}
 
-// `kinds` holds twice the spawn age of each addition, plus 1 if it has a spawn record. The flags
-// are 1 for a spawn record, else 0 and whether the object is new. A new object has its age next.
-HWY_INLINE Piece* append_addition_flags(std::span<const std::uint16_t> kinds, std::size_t age,
-                                        Piece* output) {
-  const CodeTag tag;
-  const CodeVector one = hn::Set(tag, 1);
-  const CodeVector max_new_kind = hn::Set(tag, static_cast<std::uint16_t>(2 * age - 1));
-  const CodeVector age_bits = hn::Set(tag, static_cast<std::uint16_t>(get_spawn_age_bits(age)));
-  return append_short_codes(kinds.size(), output, [&](std::size_t row) HWY_ATTR {
-    const CodeVector vector = hn::LoadU(tag, &kinds[row]);
-    const auto is_anchored = hn::TestBit(vector, one);
-    const auto is_new = hn::Min(vector, max_new_kind) == vector;
-    return ShortCodes{
-        hn::IfThenElse(is_anchored, vector,
-                       hn::IfThenElseZero(is_new, hn::ShiftLeft<1>(vector + one))),
-        hn::IfThenZeroElse(is_anchored, one) + one + hn::IfThenElseZero(is_new, age_bits)};
-  });
-}
-
-// Returns 1 in the lanes of `indices` whose bit of `mask` is set. A bit outside `range`
-// may count as 0.
-HWY_INLINE UnsignedVector test_bits(ConstMaskSpan mask, IndexRange range, UnsignedVector indices) {
-  const UnsignedTag tag;
-  const auto lane_count = static_cast<Word>(hn::Lanes(tag));
-  const UnsignedVector halves = hn::ShiftRight<5>(indices);
-  const UnsignedVector lanes = halves & broadcast(lane_count - 1);
-  UnsignedVector selected = hn::Zero(tag);
-  for (Word first = range.first / 32 & (0 - lane_count); first <= range.last / 32;
-       first += lane_count) {
-    const UnsignedVector window =
-        hn::LoadU(tag, reinterpret_cast<const Word*>(mask.data()) + first);
-    selected =
-        hn::IfThenElse(halves - lanes == broadcast(first),
-                       hn::TableLookupLanes(window, hn::IndicesFromVec(tag, lanes)), selected);
+  // Writes the tables that the client lacks for this chunk, and for the direct section if it is
+  // the last chunk of a payload.
+  void write_tables(bool precedes_direct_section) {
+    const CodecPlan& plan = request_.plan;
+    const ClientView& view = request_.view;
+    for (const std::size_t index : get_additions()) {
+      const bool is_anchored = request_.records.is_anchored(chunk_, index);
+      update_table(locate_table(plan.get_type_at(index),
+                                is_anchored ? RecordClass::kSpawn : RecordClass::kAbsolute));
+    }
+    update_tables(RecordClass::kChained, chunk_.age, chunk_.kept);
+    if (!chunk_.updated.empty()) {
+      update_tables(RecordClass::kFollowUp, 1, chunk_.updated);
+    }
+    if (precedes_direct_section) {
+      update_tables(RecordClass::kDirect, view.age, view.kept);
+      for (const auto [index, age] :
+           view.recent_additions.select(request_.lists.recent_additions)) {
+        update_table(locate_table(plan.get_type_at(index), RecordClass::kDirect, age));
+      }
+    }
+    writer_.write_flag(false, kTableProbability);
   }
-  return selected >> (indices & broadcast(31)) & broadcast(1);
-}
 
-HWY_NOINLINE Piece* append_additions(const PayloadRequest& request, Indices indices,
-                                     WriterScratch& scratch, Piece* output) {
-  const UnsignedTag tag;
-  const hn::Rebind<std::uint16_t, UnsignedTag> narrow_tag;
-  const auto store_narrowed = [&](UnsignedVector vector, std::uint16_t* destination) HWY_ATTR {
-    hn::StoreU(hn::DemoteTo(narrow_tag, hn::BitCast(IntTag(), vector)), narrow_tag, destination);
-  };
-  const SharedRecords& records = request.records;
-  const SharedRecords::Addition* all_additions = records.get_additions().data();
-  SharedRecords::Addition* additions = scratch.selected_additions.data();
-#pragma GCC unroll 4
-  for (std::size_t row = 0; row < indices.size(); ++row) {
-    additions[row] = all_additions[indices[row]];
+  ByteSpan write_objects() {
+    write_late_despawns();
+    for (const TypePlan& type : request_.plan.types) {
+      write_membership(type, context_.model.types[type.id.index]);
+      write_updates(type, context_.model.types[type.id.index]);
+    }
+    for (const std::size_t index : get_additions()) {
+      write_addition(index);
+    }
+    return writer_.finish();
   }
-  std::uint16_t* spawn_indices = scratch.indices.data();
-  std::uint16_t* absolute_indices = scratch.subset.other_indices.data();
-  std::uint16_t* kinds = scratch.addition_kinds.data();
-  const ConstMaskSpan kept = request.view.kept;
-  const IndexRange anchor_range = records.get_anchor_range();
-  std::size_t spawn_count = 0;
-  for (std::size_t row = 0; row < indices.size(); row += hn::Lanes(tag)) {
-    const UnsignedVector vector = hn::LoadU(tag, reinterpret_cast<const Word*>(additions + row));
-    const UnsignedVector is_anchored =
-        test_bits(kept, anchor_range, vector & broadcast(UINT16_MAX));
-    store_narrowed(hn::ShiftRight<16>(vector) + is_anchored, kinds + row);
-    const std::uint64_t bits = to_bits(tag, is_anchored == broadcast(1)) &
-                               make_low_mask(std::min(indices.size() - row, hn::Lanes(tag)));
-    const UnsignedVector objects = hn::PromoteTo(tag, hn::LoadU(narrow_tag, &indices[row]));
-    store_narrowed(compress_lanes(objects, bits), spawn_indices + spawn_count);
-    store_narrowed(compress_lanes(objects, bits ^ make_low_mask(hn::Lanes(tag))),
-                   absolute_indices + row - spawn_count);
-    spawn_count += static_cast<std::size_t>(std::popcount(bits));
-  }
-  output = append_addition_flags({kinds, indices.size()}, request.view.age, output);
-  output = append_long_records(records.get_spawns(), 0, {spawn_indices, spawn_count}, output);
-  return append_long_records(records.get_absolutes(), 0,
-                             {absolute_indices, indices.size() - spawn_count}, output);
-}
 
-// Appends the sections from the added indices to their records.
-HWY_NOINLINE Piece* append_objects(const PayloadRequest& request, WriterScratch& scratch,
-                                   Piece* output) {
-  const ClientView& view = request.view;
-  const ConstMaskSpan added = compute_mask(
-      request.plan.block_count, scratch.members,
-      [](auto visible, auto kept) HWY_ATTR { return visible ^ kept; }, view.visible.data(),
-      view.kept.data());
-  const Indices additions =
-      append_index_subset(added, view.age == 0, scratch.additions, scratch.subset, output);
-  if (view.age == 0) {
-    return append_long_records(request.records.get_absolutes(), 0, additions, output);
+ private:
+  [[nodiscard]] Indices get_additions() const {
+    return chunk_.additions.select(request_.lists.additions);
   }
-  output = append_removals(request, scratch, output);
-  const bool has_outliers = request.records.get_updated(UpdateClass::kOutlier).types.any();
-  *output++ = make_piece(has_outliers ? 1 : 0, 1);
-  if (has_outliers) {
-    output = append_updates(request, UpdateClass::kOutlier, scratch, output);
+
+  [[nodiscard]] bool is_stale(std::size_t table_index) const {
+    return context_.table_versions[table_index] != request_.tables.get_versions()[table_index];
   }
-  output = append_updates(request, UpdateClass::kOrdinary, scratch, output);
-  return append_additions(request, additions, scratch, output);
-}
 
-void write_departures(const PayloadRequest& request, BitCursor& cursor) {
-  for (const ObjectId id : request.view.departures) {
-    write_listed_index(cursor, id.index, request.plan.layout->index_count);
-    cursor.write_golomb(id.generation, kGenerationOrder);
+  void update_table(std::size_t index) {
+    if (is_stale(index)) [[unlikely]] {
+      context_.table_versions[index] = request_.tables.get_versions()[index];
+      writer_.write_flag(true, kTableProbability);
+      writer_.write_bits(static_cast<Word>(index),
+                         static_cast<unsigned>(std::bit_width(context_.table_versions.size())));
+      write_table(writer_, request_.tables.get_table(index));
+    }
   }
-  end_index_list(cursor);
-}
 
-// Returns the objects whose private columns may differ between the client's two views.
-Indices list_private_candidates(const PayloadRequest& request, WriterScratch& scratch) {
-  const ClientView& view = request.view;
-  const bool is_regrouped =
-      request.world.get_viewer(view.viewer).group != request.get_baseline_viewer().group;
-  const ConstMaskSpan candidates = compute_mask(
-      request.plan.block_count, scratch.members,
-      [](auto kept, auto private_visible, auto changed, auto transferred) HWY_ATTR {
-        return hn::AndNot(hn::AndNot(changed, kept), private_visible) | (kept & transferred);
-      },
-      view.kept.data(), view.private_visible.data(),
-      request.window.get_changes(kPrivateChanges).data(),
-      is_regrouped ? view.kept.data() : request.window.get_changes(kOwnershipChanges).data());
-  return list_rare_bits(candidates, scratch.indices.data());
-}
+  void update_tables(RecordClass record_class, std::size_t age, ConstMaskSpan kept) {
+    if (age == 0) {
+      return;
+    }
+    const ConstMaskSpan updated = request_.records.get_set(record_class, age).objects;
+    for (const TypePlan& type : request_.plan.types) {
+      const std::size_t index = locate_table(type, record_class, age);
+      if (is_stale(index) &&
+          !std::ranges::equal(get_blocks(kept, type.range), get_blocks(updated, type.range),
+                              [](auto left, auto right) { return (left & right) == 0; })) {
+        update_table(index);
+      }
+    }
+  }
 
-// True if the two payloads differ only in their checksums up to the end of the additions, as is
-// usual where every object is relevant.
-bool have_equal_objects(const PayloadRequest& request, const ClientView& other) {
-  const ClientView& view = request.view;
-  const auto is_viewer_changed = [&](PlayerIndex viewer) {
-    return request.world.get_viewer(viewer) != request.window.get_baseline_viewer(viewer);
-  };
-  return view.age == other.age && view.age != 0 &&
-         std::ranges::equal(view.visible, other.visible) &&
-         std::ranges::equal(view.baseline, other.baseline) && !is_viewer_changed(view.viewer) &&
-         !is_viewer_changed(other.viewer);
-}
+  [[nodiscard]] bool is_in_stream() const { return &chunk_ == &request_.view.stream_chunk; }
+
+  // A client that misses the view in which an object left must learn if it has despawned since.
+  void write_late_despawns() {
+    const auto tick = static_cast<std::uint16_t>(request_.world.get_tick());
+    const auto index_bits =
+        static_cast<unsigned>(std::bit_width(request_.plan.layout->index_count));
+    if (is_in_stream()) {
+      std::erase_if(request_.view.stream->departures, [&](Departure departure) HWY_ATTR {
+        if (static_cast<std::uint16_t>(tick - departure.tick) >= chunk_.horizon ||
+            test_bit(request_.view.visible, departure.index)) {
+          return true;
+        }
+        if (request_.window.get_spawn_ages()[departure.index] >= chunk_.age) {
+          return false;
+        }
+        writer_.write_flag(true, context_.model.has_late_despawn);
+        writer_.write_bits(departure.index, index_bits);
+        return true;
+      });
+    }
+    writer_.write_flag(false, context_.model.has_late_despawn);
+  }
+
+  // An addition implies the despawn of the previous object at its index.
+  void write_membership(const TypePlan& type, ChunkModel::TypeModel& model) {
+    const ConstMaskSpan visible = get_blocks(ConstMaskSpan(request_.view.visible), type.range);
+    const std::uint64_t* previous = chunk_.previous.data() + type.range.first_index / 64;
+    const std::uint64_t* kept = chunk_.kept.data() + type.range.first_index / 64;
+    MaskBuffer added;
+    MaskBuffer removed;
+    MaskBuffer remaining;
+    std::uint64_t any_bits = 0;
+    for (std::size_t block = 0; block < visible.size(); ++block) {
+      any_bits |= added[block] = visible[block] ^ kept[block];
+      any_bits |= removed[block] = previous[block] & ~visible[block];
+      remaining[block] = removed[block] | kept[block];
+    }
+    writer_.write_flag(any_bits != 0, model.has_membership_changes);
+    if (any_bits == 0) {
+      return;
+    }
+    append_subset(writer_, model.additions, get_all_slots(type.range), added.data(), slots_);
+    const Indices slots =
+        append_subset(writer_, model.removals, std::span(remaining).first(visible.size()),
+                      removed.data(), slots_);
+    for (const std::size_t slot : slots) {
+      const auto index = static_cast<std::uint16_t>(type.range.first_index + slot);
+      const bool is_despawned = request_.window.get_spawn_ages()[index] < chunk_.age;
+      writer_.write_flag(is_despawned, model.is_despawned);
+      if (!is_despawned && is_in_stream()) {
+        request_.view.stream->departures.push_back(
+            {index, static_cast<std::uint16_t>(request_.world.get_tick())});
+      }
+    }
+  }
+
+  void write_updates(const TypePlan& type, ChunkModel::TypeModel& model) {
+    if (chunk_.age == 0 ||
+        request_.division.formats.get_format(type, RecordClass::kChained).values.empty()) {
+      return;
+    }
+    const ConstMaskSpan kept = get_blocks(ConstMaskSpan(chunk_.kept), type.range);
+    const MaskSpan updated = get_blocks(MaskSpan(context_.model.updated), type.range);
+    const std::array sets{&request_.records.get_set(RecordClass::kFollowUp, 1),
+                          &request_.records.get_set(RecordClass::kChained, chunk_.age)};
+    std::array<MaskBuffer, 2> candidates;
+    std::array<MaskBuffer, 2> members;
+    const std::uint64_t follow_up_bits = chunk_.updated.empty() ? 0 : ~std::uint64_t{0};
+    const std::uint64_t single_tick_bits = chunk_.age == 1 ? ~std::uint64_t{0} : 0;
+    const std::uint64_t* records = sets[1]->objects.data() + type.range.first_index / 64;
+    const std::uint64_t* follow_ups =
+        chunk_.updated.empty() ? records : sets[0]->objects.data() + type.range.first_index / 64;
+    std::uint64_t any_bits = 0;
+    for (std::size_t block = 0; block < kept.size(); ++block) {
+      candidates[0][block] = kept[block] & updated[block] & follow_up_bits;
+      candidates[1][block] = kept[block] ^ candidates[0][block];
+      any_bits |= members[0][block] = candidates[0][block] & follow_ups[block];
+      any_bits |= members[1][block] = candidates[1][block] & records[block];
+      updated[block] = (members[0][block] | members[1][block]) & single_tick_bits;
+    }
+    writer_.write_flag(any_bits != 0, model.has_updates);
+    for (std::size_t kind = 0; any_bits != 0 && kind < sets.size(); ++kind) {
+      const Indices slots = append_subset(writer_, kind == 0 ? model.follow_ups : model.updates,
+                                          std::span(candidates[kind]).first(kept.size()),
+                                          members[kind].data(), slots_);
+      append_records(writer_, request_.records, *sets[kind], type, slots);
+    }
+  }
+
+  void write_addition(std::size_t index) {
+    const SharedRecords& records = request_.records;
+    ChunkModel::TypeModel& model = context_.model.types[request_.plan.get_type_at(index).id.index];
+    const Word spawn_age = request_.window.get_spawn_ages()[index];
+    const bool is_anchored = records.is_anchored(chunk_, index);
+    if (chunk_.age != 0) {
+      writer_.write_flag(spawn_age < chunk_.age, model.is_new);
+    }
+    if (spawn_age < chunk_.age) {
+      writer_.write_bits(spawn_age, get_spawn_age_bits(chunk_.age));
+      writer_.write_flag(is_anchored, model.is_anchored);
+    } else if (chunk_.age != 0) {
+      // It counts as spawned for a client whose previous view is older.
+      writer_.write_flag(spawn_age < chunk_.horizon, model.is_recent);
+      if (spawn_age < chunk_.horizon) {
+        writer_.write_number(spawn_age - static_cast<Word>(chunk_.age));
+      }
+    }
+    const std::uint16_t generation = request_.world.get_id(index).generation;
+    bool is_successor = false;
+    if (chunk_.age == 1 && spawn_age == 0 && test_bit(chunk_.previous, index)) {
+      is_successor = generation == request_.window.get_old_generation(index) + 1;
+      writer_.write_flag(is_successor, model.generations.is_successor);
+    }
+    if (!is_successor) {
+      model.generations.write_generation(writer_, generation);
+    }
+    const RecordSet& set =
+        records.get_set(is_anchored ? RecordClass::kSpawn : RecordClass::kAbsolute);
+    write_record(writer_, records.get_pieces(), set.first_pieces[index]);
+  }
+
+  const PayloadRequest& request_;
+  const ChunkPlan& chunk_;
+  ChunkContext& context_;
+  RangeWriter writer_;
+  IndexBuffer slots_;
+};
 
 }  // namespace
 
-std::size_t assemble_payload(const PayloadRequest& request, bool holds_previous,
-                             WriterScratch& scratch, Piece* pieces, std::byte* output) {
-  if (holds_previous && have_equal_objects(request, *request.previous_view)) {
-    static_assert(kChecksumBits == 8 * sizeof request.view.checksum);
-    std::memcpy(output, &request.view.checksum, sizeof request.view.checksum);
-  } else {
-    Piece* end = append_objects(request, scratch, append_header(request, scratch, pieces));
-    scratch.object_bit_count = write_pieces({pieces, end}, output);
+ByteSpan write_chunk(const PayloadRequest& request, const ChunkPlan& chunk, ChunkContext& context,
+                     bool precedes_direct_section, std::byte* output) {
+  ChunkWriter writer(request, chunk, context, output);
+  writer.write_header();
+  writer.write_tables(precedes_direct_section);
+  return writer.write_objects();
+}
+
+ByteSpan write_direct_section(const PayloadRequest& request, std::byte* output) {
+  const ClientView& view = request.view;
+  const SharedRecords& records = request.records;
+  RangeWriter writer(output);
+  for (const TypePlan& type : request.plan.types) {
+    if (view.age != 0 && request.division.formats.get_direct_columns(type) != 0) {
+      const RecordSet& set = records.get_set(RecordClass::kDirect, view.age);
+      const ConstMaskSpan kept = get_blocks(ConstMaskSpan(view.kept), type.range);
+      MaskBuffer members;
+      std::ranges::transform(kept, get_blocks(ConstMaskSpan(set.objects), type.range),
+                             members.begin(), std::bit_and());
+      SubsetModel model = kDirectSubsetModel;
+      IndexBuffer slots;
+      append_records(writer, records, set, type,
+                     append_subset(writer, model, kept, members.data(), slots));
+    }
   }
-  std::byte* const last_byte = output + scratch.object_bit_count / 8;
-  const auto used_bit_count = static_cast<unsigned>(scratch.object_bit_count % 8);
-  BitCursor cursor(last_byte);
-  cursor.write_bits(std::to_integer<std::uint64_t>(*last_byte) & make_low_mask(used_bit_count),
-                    used_bit_count);
-  if (request.view.age != 0) {
-    write_departures(request, cursor);
+  FlagModel is_updated;
+  for (const auto [index, age] : view.recent_additions.select(request.lists.recent_additions)) {
+    const RecordSet& set = records.get_set(RecordClass::kDirect, age);
+    writer.write_flag(test_bit(set.objects, index), is_updated);
+    if (test_bit(set.objects, index)) {
+      write_record(writer, records.get_pieces(), set.first_pieces[index]);
+    }
   }
-  if (request.plan.has_private_columns) {
-    write_private_columns(request, list_private_candidates(request, scratch), cursor);
-  }
-  return (cursor.count_bits_from(output) + 7) / 8;
+  return writer.finish();
 }
 
 }  // namespace tickwire::HWY_NAMESPACE
@@ -286,30 +304,81 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace tickwire {
+namespace {
 
-HWY_EXPORT(assemble_payload);
+HWY_EXPORT(write_chunk);
+HWY_EXPORT(write_direct_section);
 
-ByteSpan write_payload(const PayloadRequest& request, WriterScratch& scratch) {
-  constexpr std::size_t kHeadroomBytes = 64;  // See write_pieces.
-  // The header, the sizes of the subsets, and what vector stores write past the end.
-  constexpr std::size_t kMaxFixedPieceCount = 4 * kMaxTypeCount + 2 * kListPadding;
-  // Per object: the gaps of up to three subsets, their long runs of zeros, and flags.
-  constexpr std::size_t kMaxIndexPieceCount = 5;
-  constexpr std::size_t kMaxListedIndexBytes = 8;
-  constexpr std::size_t kMaxPrivateValueBytes = 8;
-  const CodecPlan& plan = request.plan;
-  const std::size_t index_count = plan.layout->index_count;
-  const std::size_t piece_count = kMaxFixedPieceCount + request.codebook.get_max_piece_count() +
-                                  index_count * (kMaxIndexPieceCount + get_max_piece_count(plan));
-  const std::size_t max_size =
-      kHeadroomBytes + piece_count * sizeof(Piece) +
-      (index_count + request.view.departures.size()) * kMaxListedIndexBytes +
-      plan.private_word_count * kMaxPrivateValueBytes;
-  const bool holds_previous =
-      request.previous_view != nullptr && max_size <= scratch.bytes.get_size();
-  std::byte* bytes = scratch.bytes.reserve(max_size) + kHeadroomBytes;
-  return {bytes, HWY_DYNAMIC_DISPATCH(assemble_payload)(
-                     request, holds_previous, scratch, scratch.pieces.reserve(piece_count), bytes)};
+// Returns room for the worst case of a chunk, or of a direct section.
+std::byte* reserve_section(const CodecPlan& plan, UninitializedBuffer<std::byte>& buffer) {
+  constexpr std::size_t kMaxFixedBytes = 64;           // Of a section, and of each of its types.
+  constexpr std::size_t kMaxObjectOverheadBytes = 24;  // Three gaps, flags and an age.
+  constexpr std::size_t kMaxValueBytes = 7;
+  const std::size_t value_count = plan.max_public_column_count + 2;
+  const std::size_t size =
+      kMaxFixedBytes +
+      plan.types.size() * (kMaxFixedBytes + kTablesPerType * value_count * kMaxValueModelBytes) +
+      plan.layout->index_count * (kMaxObjectOverheadBytes + value_count * kMaxValueBytes);
+  std::byte* const bytes = buffer.reserve(size);
+  *bytes = {};
+  return bytes + 1;
+}
+
+void extend_stream(const PayloadRequest& request, WriterScratch& scratch) {
+  const ClientView& view = request.view;
+  ViewerStream& stream = *view.stream;
+  if (view.stream_chunk.age != 0) {
+    stream.format_version = request.division.version;
+    stream.append_chunk(request.world.get_tick(),
+                        HWY_DYNAMIC_DISPATCH(write_chunk)(
+                            request, view.stream_chunk, stream.context, !view.is_standalone,
+                            reserve_section(request.plan, scratch.chunk)),
+                        view.stream_chunk.additions.select(request.lists.additions));
+  } else if (stream.get_boundaries().empty()) {
+    stream.append_chunk(request.world.get_tick(), {}, {});
+  }
+  stream.visible.assign(view.visible.begin(), view.visible.end());
+}
+
+// Writes the chunks since the baseline, with the older ones folded into the newer ones.
+void write_window(const PayloadRequest& request, Bytes& output) {
+  const SnapshotRequest& options = request.options;
+  const ViewerStream& stream = *request.view.stream;
+  const std::span boundaries = stream.find_boundaries(*options.baseline);
+  const ByteSpan window = stream.get_bytes_after(boundaries.front());
+  // At any other baseline, the client may not know the position of the window in the stream.
+  const bool folds = options.depth != 0 && options.depth < boundaries.size() &&
+                     options.baseline == options.acknowledged && !boundaries.front().is_standalone;
+  const ByteSpan block =
+      folds ? stream.get_bytes_after(boundaries[boundaries.size() - 1 - options.depth]) : window;
+  const ByteSpan older = window.first(window.size() - block.size());
+  ByteWriter writer(output);
+  writer.write_varint(older.size() + 1);
+  writer.write_sized_bytes(block);
+  fold_older_bytes(older, request.world.get_tick(), std::span(output).last(block.size()));
+}
+
+}  // namespace
+
+void write_payload(const PayloadRequest& request, WriterScratch& scratch, Bytes& output) {
+  const ClientView& view = request.view;
+  extend_stream(request, scratch);
+  const ByteSpan viewer_section = view.viewer_section.select(request.lists.viewer_sections);
+  const ByteSpan direct_section = HWY_DYNAMIC_DISPATCH(write_direct_section)(
+      request, reserve_section(request.plan, scratch.direct_section));
+  ByteWriter writer(output);
+  writer.write_fixed(view.checksum);
+  if (view.is_standalone) {
+    view.stream->mark_standalone();
+    writer.write_varint(0);
+    writer.write_sized_bytes(HWY_DYNAMIC_DISPATCH(write_chunk)(
+        request, view.standalone_chunk, scratch.standalone_context, true,
+        reserve_section(request.plan, scratch.chunk)));
+  } else {
+    write_window(request, output);
+  }
+  writer.write_bytes(viewer_section);
+  writer.write_bytes(direct_section);
 }
 
 }  // namespace tickwire

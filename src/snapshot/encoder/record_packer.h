@@ -1,24 +1,29 @@
-// Encodes a batch of records, one per SIMD lane.
+// Multiplies the symbols of records out into intervals.
 #pragma once
 
-#include "snapshot/format/record_batch.h"
-#include "snapshot/kernels/packed_records.h"
+#include "snapshot/format/record_model.h"
 
 namespace tickwire {
 
-// The number of words of `scratch` that pack_records may use for a batch of `type`.
-inline std::size_t get_packer_scratch_size(const TypePlan& type) {
-  // A value takes up to two columns of codes and lengths, and the flag for rare values takes one.
-  return (2 * (kFirstColumnValue + type.public_columns.size()) + 1) * 2 * type.range.stride;
-}
+inline constexpr std::size_t kMaxBatchRowCount = 256;
 
-struct PackResult {
-  // A value that the table holds constant, and that is not. No record has been stored then.
-  std::optional<std::size_t> varying_value;
-  bool has_many_long_records = false;  // Of more than one piece.
+struct Piece {
+  Interval interval;
+  std::uint32_t next = 0;  // The index of the record's next piece, or 0 after its last.
 };
 
-[[nodiscard]] PackResult pack_records(const RecordBatch& batch, const RecordTable& table,
-                                      std::int32_t* scratch, PackedRecords& records);
+// Appends the first piece of each row to `pieces`, in order, and then the others. Requires
+// `rows.row_count <= kMaxBatchRowCount`, and that the arrays can be read in vectors of 16.
+void pack_records(const RecordFormat& format, const RecordTable& table, const RecordRows& rows,
+                  std::vector<Piece>& pieces);
+
+inline void write_record(RangeWriter& writer, const Piece* pieces, std::uint32_t first_piece) {
+  for (const Piece* piece = pieces + first_piece;; piece = pieces + piece->next) {
+    writer.write_interval(piece->interval);
+    if (piece->next == 0) [[likely]] {
+      return;
+    }
+  }
+}
 
 }  // namespace tickwire

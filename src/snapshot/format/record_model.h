@@ -1,86 +1,195 @@
-// The values that each kind of record holds, and what predicts them. Both sides follow this.
-//
-//            value 0     value 1     velocity       position               other column
-// absolute   generation  -           value          value                  value
-// spawn      generation  anchor      at spawn       at spawn, from anchor  value
-//   regressor                                       velocity at spawn      anchor key
-// update     -           change age  residual       residual               difference
-//   regressor                        predicted*age  velocity residual*weight
+// The statistical model of a record. Each value has a regressor and a feature, which are computed
+// from the earlier values. The feature's magnitude selects a leaf. The leaf predicts the value from
+// the regressor, and has the distribution of the error.
 #pragma once
 
-#include <algorithm>
-
-#include "snapshot/format/value_code.h"
+#include "snapshot/format/distribution.h"
+#include "snapshot/format/range_coder.h"
+#include "snapshot/format/record_format.h"
 #include "snapshot/history/tick_log.h"
 
 namespace tickwire {
 
-inline constexpr std::size_t kGenerationValue = 0;
-inline constexpr std::size_t kContextValue = 1;
-inline constexpr std::size_t kFirstColumnValue = 2;  // The public columns follow in record order.
-inline constexpr std::size_t kMaxValueCount = kFirstColumnValue + kMaxColumnsPerType;
-inline constexpr Word kGenerationMask = 0xffff;
+// The records of one format, by value. A column's content is its prediction plus its residual.
+struct RecordRows {
+  [[nodiscard]] std::int32_t* get_predictions(std::size_t value) const {
+    return words + (2 * value + 1) * stride;
+  }
+  [[nodiscard]] std::int32_t* get_residuals(std::size_t value) const {
+    return words + (2 * value + 2) * stride;
+  }
+  // The ticks that each prediction spans; 1 for additions.
+  [[nodiscard]] std::int32_t* get_ages() const { return words; }
+  static constexpr std::size_t count_arrays(std::size_t source_count) {
+    return 2 * source_count + 1;
+  }
 
-// When the velocity of an updated object is assumed to have changed.
-enum class ChangeTiming : std::uint8_t {
-  kGradual,        // Evenly since the baseline. The record has no change age.
-  kAfterMovement,  // At once, in the tick of the change age, after the object moved.
-  kBeforeMovement,
+  std::int32_t* words = nullptr;
+  std::size_t stride = 0;
+  std::size_t row_count = 0;
 };
 
-// Twice the number of ticks for which a velocity residual has moved the object.
-inline Word get_velocity_weight(ChangeTiming timing, Word baseline_age, Word change_age) {
-  if (timing == ChangeTiming::kGradual) {
-    return baseline_age + 1;
+enum class InputKind : std::uint8_t {
+  kNone,
+  kPrediction,  // Of the source.
+  kDrift,       // That times the age, as for drag.
+  kSpeed,       // The squared length of the first two predictions.
+  // The next kinds require a source that precedes the value.
+  kResidual,
+  kContent,
+  // The magnitude that completes the source's content to a vector of ValueModel::radius. As a
+  // regressor it predicts the magnitude of the value's content, whose sign is then a raw bit.
+  kComplement,
+  // For a position, with its velocity as the source: the effect of that residual and of the step
+  // count. Without a step count, the acceleration is taken to be even.
+  kTravel,
+};
+
+struct ModelInput {
+  InputKind kind = InputKind::kNone;
+  std::uint8_t source = 0;  // The index of a value.
+};
+
+inline constexpr unsigned kSlopeShift = 12;
+inline constexpr std::size_t kMaxLeafCount = 8;
+
+struct Leaf {
+  // The prediction is an odd function of the regressor, and this is its positive half.
+  [[nodiscard]] Word predict(Word magnitude) const {
+    const Word product = magnitude * static_cast<Word>(slope) + (1U << kSlopeShift >> 1);
+    return static_cast<Word>(bias) +
+           static_cast<Word>(static_cast<std::int32_t>(product) >> kSlopeShift);
   }
-  return 2 * change_age + (timing == ChangeTiming::kBeforeMovement ? 2 : 0);
+
+  std::int32_t slope = 0;
+  std::int32_t bias = 0;
+  Distribution distribution;
+};
+
+struct ValueModel {
+  [[nodiscard]] bool has_raw_sign() const { return regressor.kind == InputKind::kComplement; }
+  [[nodiscard]] const Leaf& select_leaf(std::int32_t feature_value) const {
+    std::size_t index = 0;
+    for (std::size_t entry = 0; entry < threshold_count; ++entry) {
+      index += get_magnitude(feature_value) > thresholds[entry] ? 1 : 0;
+    }
+    return leaves[index];
+  }
+
+  ModelInput regressor;
+  ModelInput feature;
+  std::uint16_t radius = 0;
+  std::uint16_t threshold_count = 0;
+  std::array<Word, kMaxLeafCount - 1> thresholds{};  // Ascending.
+  std::array<Leaf, kMaxLeafCount> leaves;
+};
+
+// A value with the sign that makes its regressor positive, which is what a leaf predicts.
+struct OrientedValue {
+  Word target = 0;
+  bool is_negative = false;
+};
+
+inline OrientedValue orient_value(bool has_raw_sign, std::int32_t regressor,
+                                  std::int32_t prediction, std::int32_t residual) {
+  const Word value =
+      static_cast<Word>(residual) + (has_raw_sign ? static_cast<Word>(prediction) : 0);
+  const bool is_negative = (has_raw_sign ? static_cast<std::int32_t>(value) : regressor) < 0;
+  return {is_negative ? 0 - value : value, is_negative};
 }
 
-struct RecordTable {
-  ChangeTiming timing = ChangeTiming::kGradual;
-  std::vector<ValueCode> codes;
+// Writes `input` of the value `value_index` for each row.
+[[gnu::always_inline]] inline void compute_inputs(ModelInput input, Word radius,
+                                                  const RecordFormat& format,
+                                                  std::size_t value_index, const RecordRows& rows,
+                                                  std::int32_t* __restrict output) {
+  const auto* predictions = reinterpret_cast<const Word*>(rows.get_predictions(input.source));
+  const auto* residuals = reinterpret_cast<const Word*>(rows.get_residuals(input.source));
+  const auto* ages = reinterpret_cast<const Word*>(rows.get_ages());
+  const std::size_t row_count = rows.row_count;
+  const auto fill_output = [&](auto compute) __attribute__((always_inline)) {
+    for (std::size_t row = 0; row < row_count; ++row) {
+      output[row] = static_cast<std::int32_t>(compute(row));
+    }
+  };
+  switch (input.kind) {
+    case InputKind::kNone:
+      return fill_output([](std::size_t) { return 0; });
+    case InputKind::kPrediction:
+      return fill_output([=](std::size_t row) { return predictions[row]; });
+    case InputKind::kDrift:
+      return fill_output([=](std::size_t row) { return predictions[row] * ages[row]; });
+    case InputKind::kSpeed:
+      return fill_output([x = reinterpret_cast<const Word*>(rows.get_predictions(0)),
+                          y = reinterpret_cast<const Word*>(rows.get_predictions(1))](
+                             std::size_t row) { return x[row] * x[row] + y[row] * y[row]; });
+    case InputKind::kResidual:
+      return fill_output([=](std::size_t row) { return residuals[row]; });
+    case InputKind::kContent:
+      return fill_output([=](std::size_t row) { return predictions[row] + residuals[row]; });
+    case InputKind::kComplement:
+      return fill_output([=](std::size_t row) {
+        const Word other = std::min(
+            get_magnitude(static_cast<std::int32_t>(predictions[row] + residuals[row])), radius);
+        // IEEE 754 defines the result of a square root exactly.
+        return static_cast<Word>(std::sqrt(static_cast<double>(radius * radius - other * other)));
+      });
+    case InputKind::kTravel: {
+      const Motion& motion = format.values[value_index].column->motion;
+      const std::int64_t multiplier = motion.multiplier;
+      const unsigned shift = motion.shift;
+      const Word step_factor = format.has_step_count ? 2 : 0;
+      const Word even_mask = format.has_step_count && !format.is_owned ? 0 : ~Word{0};
+      const auto* steps = reinterpret_cast<const Word*>(
+          rows.get_residuals(format.has_step_count ? format.column_count : input.source));
+      return fill_output([=](std::size_t row) {
+        const auto sum = static_cast<std::int32_t>(
+            (residuals[row] * (ages[row] + 1) & even_mask) +
+            step_factor * steps[row] * ((predictions[row] & even_mask) + residuals[row]));
+        return (sum * multiplier + (std::int64_t{1} << shift)) >> (shift + 1);
+      });
+    }
+  }
+}
 
-  bool operator==(const RecordTable&) const = default;
-};
+// True if the decoder can compute `input` before it reads the value `value_index`.
+[[nodiscard]] bool is_input_available(ModelInput input, const RecordFormat& format,
+                                      std::size_t value_index);
 
-// Where most objects drift from their prediction by rounding, the few that collide get their own
-// table, so that neither pays for the other.
-enum class UpdateClass : std::uint8_t { kOrdinary, kOutlier };
+// One model for each value of a format. An empty table stands for default models.
+using RecordTable = std::vector<ValueModel>;
 
-// Each type has one table for absolute records, one for spawns, and one per range of baseline ages
-// and update class.
-inline constexpr std::size_t kAbsoluteTable = 0;
-inline constexpr std::size_t kSpawnTable = 1;
-inline constexpr std::size_t kFirstUpdateTable = 2;
+inline const ValueModel& get_model(const RecordTable& table, std::size_t value_index) {
+  static constexpr ValueModel kDefaultModel{};
+  return table.empty() ? kDefaultModel : table[value_index];
+}
+
+// Each type has a table for each of the first three classes, and two for each range of ages.
 inline constexpr std::size_t kAgeRangeCount = 13;
-inline constexpr std::size_t kTablesPerType = kFirstUpdateTable + 2 * kAgeRangeCount;
+inline constexpr std::size_t kTablesPerType = 3 + 2 * kAgeRangeCount;
+inline constexpr std::size_t kMaxValueModelBytes = 320;
 
 // The ranges are half octaves: 1, 2, 3, 4-5, 6-7, 8-11, ..., 96-128.
-inline std::size_t get_update_table(std::size_t age, UpdateClass update_class) {
-  const std::size_t clamped = std::min<std::size_t>(age, kMaxBaselineAge - 1);
-  const auto width = static_cast<std::size_t>(std::bit_width(clamped));
-  return kFirstUpdateTable + (update_class == UpdateClass::kOutlier ? kAgeRangeCount : 0) +
-         (age == 1 ? 0 : 2 * width - 3 + (clamped >> (width - 2) & 1));
+inline std::size_t locate_table(const TypePlan& type, RecordClass record_class,
+                                std::size_t age = 1) {
+  const auto clamped = static_cast<Word>(std::min<std::size_t>(age, kMaxBaselineAge - 1));
+  return type.id.index * kTablesPerType + static_cast<std::size_t>(record_class) +
+         (record_class < RecordClass::kChained ? 0 : 2 * (to_token(clamped) - 1));
 }
 
-// An older object near which another spawned, such as the player who fired a projectile.
-struct Anchor {
-  std::array<Word, 3> position{};  // At the tick of the spawn.
-  Word key = 0;                    // Its owner, or its slot if its type has no owner.
-};
+inline RecordClass get_table_class(std::size_t table_index) {
+  const std::size_t offset = table_index % kTablesPerType;
+  return static_cast<RecordClass>(offset < 3 ? offset : 4 - offset % 2);
+}
 
-// Requires that the object's type has axes.
-inline Anchor read_anchor(const CodecPlan& plan, const World& world, std::size_t index,
-                          Word spawn_age) {
-  const TypePlan& type = plan.get_type_at(index);
-  const std::size_t slot = index - type.range.first_index;
-  Anchor anchor{.key = type.owner_column ? type.get_word(world, *type.owner_column, slot)
-                                         : static_cast<Word>(slot)};
-  for (std::size_t axis = 0; axis < type.axes.size(); ++axis) {
-    anchor.position[axis] =
-        type.axes[axis].extrapolate_back(world.get_words().data(), slot, spawn_age);
-  }
-  return anchor;
+void write_table(RangeWriter& writer, const RecordTable& table);
+// Fails `reader` if the input is malformed. `table` is valid for `format` in any case.
+void read_table(RangeReader& reader, const RecordFormat& format, RecordTable& table);
+
+// A record is a sequence of intervals. The next one starts where `bit_count` more bits would take
+// the width below kMinIntervalWidth.
+inline bool can_extend_interval(std::uint64_t width, unsigned bit_count) {
+  return width >> bit_count >= kMinIntervalWidth;
 }
 
 }  // namespace tickwire

@@ -19,24 +19,6 @@ class PrefetchQueue {
     }
   }
 
-  // Prefetches about as much as memory delivers in the time that one record takes to read.
-  void issue_step() {
-    constexpr std::size_t kStepBytes = 6 * kCacheLineBytes;
-    if (first_ == count_) {
-      return;
-    }
-    std::span<const std::byte>& range = ranges_[first_];
-    if (range.size() > kStepBytes) [[likely]] {
-      for (std::size_t offset = 0; offset < kStepBytes; offset += kCacheLineBytes) {
-        hwy::Prefetch(&range[offset]);
-      }
-      range = range.subspan(kStepBytes);
-    } else {
-      prefetch_elements(range);
-      ++first_;
-    }
-  }
-
   void issue_all() {
     for (; first_ < count_; ++first_) {
       prefetch_elements(ranges_[first_]);

@@ -10,10 +10,9 @@ namespace {
 
 using ByKind = BandwidthBreakdown::ByKind;
 
-template <class Number>
-void add_scaled(const std::array<Number, kRecordKindCount>& values, double factor, ByKind& sums) {
+void add_scaled(const ByKind& values, double factor, ByKind& sums) {
   for (std::size_t kind = 0; kind < kRecordKindCount; ++kind) {
-    sums[kind] += static_cast<double>(values[kind]) * factor;
+    sums[kind] += values[kind] * factor;
   }
 }
 
@@ -52,9 +51,7 @@ double sum_kinds(const ByKind& values) {
 
 BandwidthBreakdown summarize_bit_usage(const Schema& schema, const BitUsage& usage) {
   const double snapshot_share = 1 / static_cast<double>(usage.snapshot_count);
-  const auto to_mean_bytes = [&](std::uint64_t bits) {
-    return static_cast<double>(bits) * snapshot_share / 8;
-  };
+  const auto to_mean_bytes = [&](double bits) { return bits * snapshot_share / 8; };
   BandwidthBreakdown breakdown{usage.snapshot_count, to_mean_bytes(usage.total_bits),
                                to_mean_bytes(usage.index_bits), to_mean_bytes(usage.codebook_bits)};
   breakdown.other_bytes = breakdown.total_bytes - breakdown.index_bytes - breakdown.codebook_bytes;

@@ -1,0 +1,40 @@
+// The chunks that a client has applied since its oldest possible baseline, and what they taught it.
+#pragma once
+
+#include "snapshot/format/payload_format.h"
+#include "snapshot/format/record_model.h"
+
+namespace tickwire {
+
+struct ChunkLog {
+  // A tick at which a chunk ends, or the one at which the first starts.
+  struct Boundary {
+    Tick tick = 0;
+    std::size_t byte_end = 0;
+    std::size_t addition_end = 0;
+  };
+
+  explicit ChunkLog(const CodecPlan& plan)
+      : formats(plan), tables(plan.types.size() * kTablesPerType) {}
+
+  // Leaves only a boundary at `tick`.
+  void restart_at(Tick tick);
+  // Returns the boundaries from `tick` on, or none if it is not one.
+  [[nodiscard]] std::span<const Boundary> find_boundaries(Tick tick) const {
+    return {std::ranges::find(boundaries, tick, &Boundary::tick), boundaries.end()};
+  }
+  // May remove the boundaries before `tick`. Requires that the newest is not one of them.
+  void discard_before(Tick tick);
+
+  std::vector<Boundary> boundaries;  // Oldest first.
+  Bytes bytes;                       // Each chunk after its size.
+  // For each object that a chunk added: its index, and then its public columns in record order.
+  std::vector<std::int32_t> additions;
+  // For each object of ChunkModel::updated: its index, and then the residuals of its record.
+  std::vector<std::int32_t> residuals;
+  RecordFormats formats;
+  std::vector<RecordTable> tables;
+  ChunkModel model;
+};
+
+}  // namespace tickwire

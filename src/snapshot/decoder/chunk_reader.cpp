@@ -1,0 +1,256 @@
+#include "snapshot/decoder/chunk_reader.h"
+
+#include "snapshot/decoder/record_reader.h"
+#include "snapshot/decoder/view_prediction.h"
+#include "world/world_access.h"
+
+namespace tickwire {
+namespace {
+
+class ChunkReader {
+ public:
+  ChunkReader(ByteSpan chunk, const PayloadTarget& target, double usage_weight)
+      : target_(target),
+        plan_(target.plan),
+        log_(target.log),
+        usage_weight_(usage_weight),
+        alive_(WorldAccess::get_alive_mask(target.view).get_words()),
+        reader_(chunk),
+        records_(reader_, log_.formats, log_.tables, target.view, target.usage, usage_weight) {}
+
+  bool read_chunk(std::size_t byte_end) {
+    if (!read_header()) {
+      return false;
+    }
+    read_tables();
+    read_late_despawns();
+    load_previous_residuals();
+    for (const TypePlan& type : plan_.types) {
+      advance_objects(type, age_, target_.view);
+      read_membership(type, log_.model.types[type.id.index]);
+      read_updates(type, log_.model.types[type.id.index]);
+    }
+    const ConstMaskSpan added = std::span(added_).first(plan_.block_count);
+    for_each_bit(added, [&](std::size_t index) { read_addition(index); });
+    std::ranges::transform(alive_, added, alive_.begin(), std::bit_or());
+    log_.boundaries.push_back({end_tick_, byte_end, log_.additions.size()});
+    return reader_.is_complete();
+  }
+
+ private:
+  bool read_header() {
+    if (reader_.read_flag(kRestartProbability)) {
+      log_.model.reset(plan_.types.size(), plan_.block_count);
+      log_.residuals.clear();
+      for (RecordTable& table : log_.tables) {
+        table.clear();
+      }
+      for (const TypePlan& type : plan_.types) {
+        ColumnSet columns = reader_.read_number();
+        columns |= type.public_columns.size() > 32 ? ColumnSet{reader_.read_number()} << 32 : 0;
+        if (!log_.formats.set_direct_columns(type, columns)) {
+          return false;
+        }
+      }
+    } else if (log_.boundaries.size() == 1) {
+      return false;
+    }
+    if (reader_.read_flag(log_.model.is_age_changed)) {
+      log_.model.age = reader_.read_number(kMaxBaselineAge);
+    }
+    age_ = log_.model.age;
+    const Tick remaining_ticks = target_.view.get_tick() - log_.boundaries.back().tick;
+    end_tick_ = log_.boundaries.back().tick + age_;
+    return age_ <= remaining_ticks && (age_ != 0 || !target_.notes.has_baseline);
+  }
+
+  void read_tables() {
+    const double start = count_bits();
+    const std::size_t table_count = log_.tables.size();
+    for (std::size_t count = 0; reader_.is_ok() && reader_.read_flag(kTableProbability); ++count) {
+      const std::size_t index =
+          reader_.read_bits(static_cast<unsigned>(std::bit_width(table_count)));
+      if (index >= table_count || count == table_count) {
+        reader_.fail();
+        return;
+      }
+      read_table(
+          reader_,
+          log_.formats.get_format(plan_.types[index / kTablesPerType], get_table_class(index)),
+          log_.tables[index]);
+    }
+    add_usage(&BitUsage::codebook_bits, start);
+  }
+
+  void read_late_despawns() {
+    const std::size_t index_count = plan_.layout->index_count;
+    while (reader_.is_ok() && reader_.read_flag(log_.model.has_late_despawn)) {
+      const std::size_t index =
+          reader_.read_bits(static_cast<unsigned>(std::bit_width(index_count)));
+      if (index >= index_count) {
+        reader_.fail();
+        return;
+      }
+      target_.notes.departed.reset(index);
+    }
+  }
+
+  // Leaves the kept objects in the view.
+  void read_membership(const TypePlan& type, ChunkModel::TypeModel& model) {
+    const MaskSpan alive = get_blocks(alive_, type.range);
+    const MaskSpan added = get_blocks(MaskSpan(added_), type.range);
+    const MaskSpan members = std::span(members_).first(alive.size());
+    if (!reader_.read_flag(model.has_membership_changes)) {
+      std::ranges::fill(added, 0);
+      return;
+    }
+    read_members(model.additions, get_all_slots(type.range), added);
+    for (std::size_t block = 0; block < alive.size(); ++block) {
+      alive[block] &= ~added[block];
+    }
+    read_members(model.removals, alive, members);
+    std::ranges::transform(alive, members, alive.begin(), std::bit_xor());
+    for_each_bit(members, [&](std::size_t slot) {
+      remove_object(type, slot, reader_.read_flag(model.is_despawned));
+    });
+  }
+
+  void read_updates(const TypePlan& type, ChunkModel::TypeModel& model) {
+    const std::size_t value_count =
+        log_.formats.get_format(type, RecordClass::kChained).values.size();
+    const MaskSpan updated = get_blocks(MaskSpan(log_.model.updated), type.range);
+    if (age_ == 0 || value_count == 0 || !reader_.read_flag(model.has_updates)) {
+      std::ranges::fill(updated, 0);
+      return;
+    }
+    const ConstMaskSpan kept = get_blocks(alive_, type.range);
+    const MaskSpan members = std::span(members_).first(kept.size());
+    const MaskSpan candidates = std::span(candidates_).first(kept.size());
+    for (std::size_t block = 0; block < kept.size(); ++block) {
+      candidates[block] =
+          kept[block] & std::exchange(updated[block], 0) & (age_ == 1 ? ~std::uint64_t{0} : 0);
+    }
+    for (const RecordClass record_class : {RecordClass::kFollowUp, RecordClass::kChained}) {
+      const bool is_follow_up = record_class == RecordClass::kFollowUp;
+      read_members(is_follow_up ? model.follow_ups : model.updates, candidates, members);
+      for_each_bit(members, [&](std::size_t slot) {
+        const std::size_t index = type.range.first_index + slot;
+        records_.apply_update(
+            type, record_class, age_, slot,
+            is_follow_up
+                ? &target_.scratch.previous_residuals[target_.scratch.residual_offsets[index]]
+                : nullptr);
+        if (age_ == 1) {
+          set_bit(updated, slot);
+          log_.residuals.push_back(static_cast<std::int32_t>(index));
+          for (std::size_t value = 0; value < value_count; ++value) {
+            log_.residuals.push_back(records_.get_residual(value));
+          }
+        }
+      });
+      std::ranges::transform(candidates, kept, candidates.begin(), std::bit_xor());
+    }
+  }
+
+  // Moves the residuals of the previous chunk out of the log, and indexes them.
+  void load_previous_residuals() {
+    std::vector<std::int32_t>& residuals = target_.scratch.previous_residuals;
+    residuals = log_.residuals;
+    log_.residuals.clear();
+    for (std::size_t offset = 0; offset < residuals.size();) {
+      const auto index = static_cast<std::size_t>(residuals[offset++]);
+      target_.scratch.residual_offsets[index] = static_cast<std::uint32_t>(offset);
+      offset +=
+          log_.formats.get_format(plan_.get_type_at(index), RecordClass::kChained).values.size();
+    }
+  }
+
+  void read_members(SubsetModel& model, ConstMaskSpan set, MaskSpan members) {
+    const double start = count_bits();
+    read_subset(reader_, model, set, members);
+    add_usage(&BitUsage::index_bits, start);
+  }
+
+  void remove_object(const TypePlan& type, std::size_t slot, bool is_despawned) {
+    const std::size_t index = type.range.first_index + slot;
+    const std::uint16_t generation =
+        std::exchange(WorldAccess::get_generations(target_.view)[index], 0);
+    if (!is_despawned) {
+      target_.notes.departed.set(index);
+      target_.notes.departed_generations[index] = generation;
+    }
+    for (const std::uint8_t column : type.public_columns) {
+      WorldAccess::get_words(target_.view)[type.columns[column].first_word + slot] = 0;
+    }
+  }
+
+  void read_addition(std::size_t index) {
+    const TypePlan& type = plan_.get_type_at(index);
+    const std::size_t slot = index - type.range.first_index;
+    ChunkModel::TypeModel& model = log_.model.types[type.id.index];
+    LifetimeChanges& notes = target_.notes;
+    notes.departed.reset(index);
+    const bool is_new = age_ != 0 && reader_.read_flag(model.is_new);
+    Word spawn_age = is_new ? reader_.read_bits(get_spawn_age_bits(age_)) : 0;
+    const bool is_anchored = is_new && reader_.read_flag(model.is_anchored);
+    const bool is_recent = !is_new && age_ != 0 && reader_.read_flag(model.is_recent);
+    spawn_age += is_recent ? age_ + reader_.read_number(kMaxBaselineAge) : 0;
+    if (is_new || is_recent) {
+      notes.spawned.set(index);
+      notes.spawn_ages[index] = static_cast<std::uint8_t>(
+          std::min<Tick>(target_.view.get_tick() - end_tick_ + spawn_age, UINT8_MAX));
+    }
+    std::uint16_t& generation = WorldAccess::get_generations(target_.view)[index];
+    const bool is_successor =
+        age_ == 1 && is_new && generation != 0 && reader_.read_flag(model.generations.is_successor);
+    generation = is_successor ? static_cast<std::uint16_t>(generation + 1)
+                              : model.generations.read_generation(reader_);
+    if (generation == 0 || slot >= type.range.capacity) {
+      reader_.fail();
+    }
+    if (is_anchored) {
+      records_.apply_spawn(plan_, type, slot, spawn_age, alive_);
+    } else {
+      records_.apply_absolute(type, slot);
+    }
+    if (age_ != 0) {
+      log_.additions.push_back(static_cast<std::int32_t>(index));
+      for (const std::uint8_t column : type.public_columns) {
+        log_.additions.push_back(
+            static_cast<std::int32_t>(type.get_word(target_.view, column, slot)));
+      }
+    }
+  }
+
+  [[nodiscard]] double count_bits() const {
+    return target_.usage != nullptr ? reader_.count_bits() : 0;
+  }
+
+  void add_usage(double BitUsage::* counter, double start) const {
+    if (target_.usage != nullptr) {
+      target_.usage->*counter += (count_bits() - start) * usage_weight_;
+    }
+  }
+
+  const PayloadTarget& target_;
+  const CodecPlan& plan_;
+  ChunkLog& log_;
+  double usage_weight_;
+  MaskSpan alive_;
+  RangeReader reader_;
+  RecordReader records_;
+  Word age_ = 0;
+  Tick end_tick_ = 0;
+  std::array<std::uint64_t, kMaxBlockCount> added_;
+  std::array<std::uint64_t, kMaxBlockCount> members_;
+  std::array<std::uint64_t, kMaxBlockCount> candidates_;
+};
+
+}  // namespace
+
+bool apply_chunk(ByteSpan chunk, std::size_t byte_end, const PayloadTarget& target,
+                 double usage_weight) {
+  return ChunkReader(chunk, target, usage_weight).read_chunk(byte_end);
+}
+
+}  // namespace tickwire

@@ -1,0 +1,179 @@
+#include "snapshot/decoder/delta_reader.h"
+
+#include <functional>
+
+#include "snapshot/decoder/record_reader.h"
+#include "snapshot/decoder/view_prediction.h"
+#include "world/world_access.h"
+
+namespace tickwire {
+namespace {
+
+// Removes the objects that chunks have added since `baseline` from `mask`, and calls
+// `visit(type, slot, age, values)` with the last addition of each, the newest chunk first.
+template <class Visitor>
+void remove_additions(const PayloadTarget& target, Tick baseline, MaskSpan mask, Visitor visit) {
+  const std::span boundaries = target.log.find_boundaries(baseline);
+  for (std::size_t position = boundaries.size() - 1; position > 0; --position) {
+    const auto age = static_cast<Word>(target.view.get_tick() - boundaries[position].tick);
+    const std::int32_t* entry = target.log.additions.data() + boundaries[position - 1].addition_end;
+    const std::int32_t* end = target.log.additions.data() + boundaries[position].addition_end;
+    while (entry != end) {
+      const auto index = static_cast<std::size_t>(*entry++);
+      const TypePlan& type = target.plan.get_type_at(index);
+      if (test_bit(mask, index)) {
+        mask[index / 64] ^= std::uint64_t{1} << (index % 64);
+        visit(type, index - type.range.first_index, age, entry);
+      }
+      entry += type.public_columns.size();
+    }
+  }
+}
+
+// Overwrites a column of the view with that of `source`, and with zeros in free slots.
+void copy_column(const TypePlan& type, const ColumnPlan& column, const World& source, World& view) {
+  const std::uint16_t* __restrict generations =
+      WorldAccess::get_generations(view).data() + type.range.first_index;
+  const std::int32_t* __restrict input = source.get_words().data() + column.first_word;
+  std::int32_t* __restrict output = WorldAccess::get_words(view).data() + column.first_word;
+  const std::size_t stride = type.range.stride;
+  for (std::size_t slot = 0; slot < stride; ++slot) {
+    output[slot] = input[slot] & (generations[slot] != 0 ? -1 : 0);
+  }
+}
+
+// Predicts the direct and private columns of all objects from the baseline.
+void predict_from_baseline(const PayloadTarget& target, const World& baseline) {
+  const auto age = static_cast<Word>(target.view.get_tick() - baseline.get_tick());
+  for (const TypePlan& type : target.plan.types) {
+    const RecordFormat& format = target.log.formats.get_format(type, RecordClass::kDirect);
+    for (const ValueFormat& value : format.values) {
+      copy_column(type, *value.column, baseline, target.view);
+    }
+    if (format.velocity_count != 0) {
+      advance_objects(type, age, target.view);
+    }
+    for (const std::uint8_t column : type.private_columns) {
+      copy_column(type, type.columns[column], baseline, target.view);
+    }
+  }
+}
+
+// The same for one object, from the public `values` that it was added with, `age` ticks ago.
+void predict_from_addition(const PayloadTarget& target, const TypePlan& type, std::size_t slot,
+                           Word age, const std::int32_t* values) {
+  const std::span words = WorldAccess::get_words(target.view);
+  for (const ValueFormat& value :
+       target.log.formats.get_format(type, RecordClass::kDirect).values) {
+    const ColumnPlan& column = *value.column;
+    auto word = static_cast<Word>(values[column.record_position]);
+    if (column.role == ColumnRole::kVelocity) {
+      word += column.motion.acceleration * age;
+    } else if (column.role == ColumnRole::kPosition) {
+      word += column.motion.compute_travel(static_cast<Word>(values[value.velocity_index]), age);
+    }
+    words[column.first_word + slot] = static_cast<std::int32_t>(word & value.mask);
+  }
+  for (const std::uint8_t column : type.private_columns) {
+    words[type.columns[column].first_word + slot] = 0;
+  }
+}
+
+void read_departures(BitReader& reader, const PayloadTarget& target) {
+  while (const std::optional index = read_listed_index(reader, target.plan.layout->index_count)) {
+    target.notes.departed.set(*index);
+    target.notes.departed_generations[*index] =
+        static_cast<std::uint16_t>(reader.read_golomb(kGenerationOrder));
+  }
+}
+
+void read_private_columns(BitReader& reader, const PayloadTarget& target) {
+  World& view = target.view;
+  while (const std::optional index = read_listed_index(reader, target.plan.layout->index_count)) {
+    if (!view.get_alive_mask().test(*index)) {
+      reader.fail();
+      return;
+    }
+    const TypePlan& type = target.plan.get_type_at(*index);
+    for (const std::uint8_t column_index : type.private_columns) {
+      const ColumnPlan& column = type.columns[column_index];
+      const std::size_t start = reader.get_bit_count();
+      const std::int64_t change =
+          reader.read_bool() ? reader.read_signed_golomb(kPrivateValueOrder) : 0;
+      std::int32_t& value =
+          WorldAccess::get_words(view)[column.first_word + *index - type.range.first_index];
+      value = static_cast<std::int32_t>((value + change) & column.value_mask);
+      if (target.usage != nullptr) {
+        target.usage->add_bits(type, &column, RecordKind::kPrivate,
+                               static_cast<double>(reader.get_bit_count() - start));
+      }
+    }
+    if (target.usage != nullptr) {
+      target.usage->add_record(type, RecordKind::kPrivate, 1);
+    }
+  }
+}
+
+void read_direct_section(RangeReader& reader, const PayloadTarget& target, Tick baseline,
+                         ConstMaskSpan kept) {
+  const ChunkLog& log = target.log;
+  RecordReader records(reader, log.formats, log.tables, target.view, target.usage, 1);
+  std::array<std::uint64_t, kMaxBlockCount> buffer;
+  for (const TypePlan& type : target.plan.types) {
+    if (log.formats.get_direct_columns(type) == 0) {
+      continue;
+    }
+    const MaskSpan members = std::span(buffer).first(type.range.stride / 64);
+    SubsetModel model = kDirectSubsetModel;
+    const double start = target.usage != nullptr ? reader.count_bits() : 0;
+    read_subset(reader, model, get_blocks(kept, type.range), members);
+    if (target.usage != nullptr) {
+      target.usage->index_bits += reader.count_bits() - start;
+    }
+    const auto age = static_cast<Word>(target.view.get_tick() - baseline);
+    for_each_bit(members, [&](std::size_t slot) {
+      records.apply_update(type, RecordClass::kDirect, age, slot);
+    });
+  }
+  FlagModel is_updated;
+  std::ranges::copy(target.view.get_alive_mask().get_words(), buffer.begin());
+  remove_additions(
+      target, baseline, buffer,
+      [&](const TypePlan& type, std::size_t slot, Word age, const std::int32_t*) {
+        if (age != 0 && log.formats.get_direct_columns(type) != 0 && reader.read_flag(is_updated)) {
+          records.apply_update(type, RecordClass::kDirect, age, slot);
+        }
+      });
+}
+
+}  // namespace
+
+bool apply_delta_sections(ByteSpan input, PlayerIndex viewer, const World* baseline,
+                          const PayloadTarget& target) {
+  std::array<std::uint64_t, kMaxBlockCount> kept;
+  if (baseline != nullptr) {
+    std::ranges::copy(target.view.get_alive_mask().get_words(), kept.begin());
+    predict_from_baseline(target, *baseline);
+    remove_additions(target, baseline->get_tick(), kept,
+                     std::bind_front(predict_from_addition, std::cref(target)));
+  }
+  BitReader bits(input);
+  if (bits.read_bool()) {
+    const auto avatar = std::bit_cast<ObjectId>(static_cast<Word>(bits.read_bits(kAvatarBits)));
+    target.view.set_viewer(viewer, {avatar, static_cast<GroupId>(bits.read_bits(kGroupBits))});
+  }
+  if (target.is_standalone && baseline != nullptr) {
+    read_departures(bits, target);
+  }
+  read_private_columns(bits, target);
+  if (!bits.is_ok()) {
+    return false;
+  }
+  RangeReader reader(input.subspan((bits.get_bit_count() + 7) / 8));
+  if (baseline != nullptr) {
+    read_direct_section(reader, target, baseline->get_tick(), kept);
+  }
+  return reader.is_complete();
+}
+
+}  // namespace tickwire

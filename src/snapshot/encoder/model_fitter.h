@@ -1,0 +1,29 @@
+// Chooses the model of one value from a sample of records.
+#pragma once
+
+#include "snapshot/format/record_model.h"
+
+namespace tickwire {
+
+inline constexpr std::size_t kMaxSampleRowCount = 1024;
+
+struct RecordSample {
+  const RecordFormat& format;
+  RecordRows rows;              // From 1 to kMaxSampleRowCount.
+  const std::int32_t* indices;  // The object of each row.
+};
+
+struct ModelFit {
+  ValueModel model;
+  double bit_count = 0;  // Of the sample, plus a penalty for each leaf.
+};
+
+// Models reach clients that do not receive the sampled objects. They therefore hold only coarse
+// statistics, and no bias, threshold or learned slope that comes from few objects.
+[[nodiscard]] ModelFit fit_value(const RecordSample& sample, std::size_t value_index);
+
+// Returns the bits that `model` takes for the value in all rows.
+[[nodiscard]] double count_value_bits(const RecordSample& sample, std::size_t value_index,
+                                      const ValueModel& model);
+
+}  // namespace tickwire

@@ -1,0 +1,200 @@
+#include "snapshot/encoder/row_builder.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "snapshot/encoder/row_builder.cpp"
+#include <hwy/foreach_target.h>
+
+#include "world/simd-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace tickwire::HWY_NAMESPACE {
+namespace {
+
+HWY_INLINE void gather_rows(const std::int32_t* column, Indices slots,
+                            std::int32_t* HWY_RESTRICT rows) {
+  HWY_UNROLL(4)
+  for (std::size_t row = 0; row < slots.size(); ++row) {
+    std::int32_t value = column[slots[row]];
+    asm("" : "+r"(value));  // Prevents assembling vectors, which takes more instructions.
+    rows[row] = value;
+  }
+}
+
+}  // namespace
+
+// The compiler vectorizes the loops over rows.
+void load_updates(const RecordFormat& format, const std::int32_t* words,
+                  const std::int32_t* changes, Word age, Indices slots, const RecordRows& rows) {
+  const std::size_t row_count = slots.size();
+  for (std::size_t index = 0; index < format.column_count; ++index) {
+    const ValueFormat& value = format.values[index];
+    const ColumnPlan& column = *value.column;
+    const Motion motion = column.motion;
+    const Word mask = value.mask;
+    gather_rows(words + column.first_word, slots, rows.get_predictions(index));
+    gather_rows(changes + column.first_word, slots, rows.get_residuals(index));
+    auto* HWY_RESTRICT predictions = reinterpret_cast<Word*>(rows.get_predictions(index));
+    auto* HWY_RESTRICT residuals = reinterpret_cast<Word*>(rows.get_residuals(index));
+    // The window predicts no change for a motion that is not linear.
+    const Word velocity_change = motion.is_linear ? 0 : motion.acceleration * age;
+    if (!motion.is_linear && column.role == ColumnRole::kPosition) {
+      const auto* velocities = reinterpret_cast<Word*>(rows.get_predictions(value.velocity_index));
+      const Word velocity_mask = format.values[value.velocity_index].mask;
+      for (std::size_t row = 0; row < row_count; ++row) {
+        residuals[row] -=
+            motion.compute_travel((velocities[row] - velocity_change) & velocity_mask, age);
+      }
+    }
+    const Word offset = column.role == ColumnRole::kVelocity ? velocity_change : 0;
+    for (std::size_t row = 0; row < row_count; ++row) {
+      residuals[row] = static_cast<Word>(extend_sign(residuals[row] - offset, mask));
+      predictions[row] = (predictions[row] - residuals[row]) & mask;
+    }
+  }
+}
+
+}  // namespace tickwire::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace tickwire {
+namespace {
+
+HWY_EXPORT(load_updates);
+
+// Finds the counts by least squares. A count is 0 unless it explains most of the position
+// residuals.
+void estimate_step_counts(const RecordFormat& format, const RecordRows& rows) {
+  constexpr float kMaxStepCount = kMaxBaselineAge + 1;
+  std::array<std::array<float, kMaxBatchRowCount>, 3> sums;
+  auto& [products, speeds, errors] = sums;
+  for (auto& sum : sums) {
+    std::fill_n(sum.begin(), rows.row_count, 0);
+  }
+  for (std::size_t index = 0; index < format.column_count; ++index) {
+    const ValueFormat& value = format.values[index];
+    if (!value.has_role(ColumnRole::kPosition)) {
+      continue;
+    }
+    const auto scale = static_cast<float>(value.column->motion.get_scale());
+    const float change_factor =
+        format.is_owned ? scale * static_cast<float>(*rows.get_ages() + 1) / 2 : 0;
+    const float velocity_factor = format.is_owned ? 1 : 0;
+    const std::int32_t* residuals = rows.get_residuals(index);
+    const std::int32_t* changes = rows.get_residuals(value.velocity_index);
+    const std::int32_t* velocities = rows.get_predictions(value.velocity_index);
+    for (std::size_t row = 0; row < rows.row_count; ++row) {
+      const auto change = static_cast<float>(changes[row]);
+      const float step = scale * (velocity_factor * static_cast<float>(velocities[row]) + change);
+      const float error = static_cast<float>(residuals[row]) - change_factor * change;
+      products[row] += error * step;
+      speeds[row] += step * step;
+      errors[row] += error * error;
+    }
+  }
+  std::fill_n(rows.get_predictions(format.column_count), rows.row_count, 0);
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    const float count = products[row] / (speeds[row] + 0.01F);
+    const bool is_useful =
+        count * products[row] > 0.75F * errors[row] && std::abs(count) < kMaxStepCount;
+    rows.get_residuals(format.column_count)[row] =
+        static_cast<std::int32_t>(is_useful ? count + std::copysign(0.5F, count) : 0);
+  }
+}
+
+}  // namespace
+
+RecordRows RowBuilder::start_rows(std::size_t row_count, std::size_t age) {
+  const RecordRows rows{words_.data(), kStride, row_count};
+  std::fill_n(rows.get_ages(), row_count, static_cast<std::int32_t>(age));
+  return rows;
+}
+
+RecordRows RowBuilder::build_updates(const RecordFormat& format, const World& world,
+                                     const ChangeWindow& window, Indices slots) {
+  const RecordRows rows = start_rows(slots.size(), window.get_age());
+  HWY_DYNAMIC_DISPATCH(load_updates)
+  (format, world.get_words().data(), window.get_residuals().data(),
+   static_cast<Word>(window.get_age()), slots, rows);
+  if (format.has_step_count) {
+    estimate_step_counts(format, rows);
+  }
+  return rows;
+}
+
+void RowBuilder::add_previous_residuals(const RecordFormat& format, const ChangeWindow& previous,
+                                        Indices slots) {
+  const RecordRows rows{words_.data(), kStride, slots.size()};
+  for (std::size_t index = 0; index < format.values.size(); ++index) {
+    std::int32_t* const output = rows.get_predictions(format.values.size() + index);
+    if (!format.values[index].has_history()) {
+      std::fill_n(output, slots.size(), 0);
+      continue;
+    }
+    const ColumnPlan& column = *format.values[index].column;
+    const Word offset = column.motion.is_linear ? 0 : column.motion.acceleration;
+    std::ranges::transform(slots, output, [&](std::size_t slot) {
+      const auto change = static_cast<Word>(previous.get_residuals()[column.first_word + slot]);
+      return extend_sign(change - offset, column.value_mask);
+    });
+  }
+}
+
+RecordRows RowBuilder::build_absolutes(const RecordFormat& format, const World& world,
+                                       Indices slots) {
+  const RecordRows rows = start_rows(slots.size(), 1);
+  for (std::size_t index = 0; index < format.column_count; ++index) {
+    const ValueFormat& value = format.values[index];
+    std::fill_n(rows.get_predictions(index), slots.size(), 0);
+    std::ranges::transform(slots, rows.get_residuals(index), [&](std::size_t slot) {
+      return extend_sign(static_cast<Word>(world.get_words()[value.column->first_word + slot]),
+                         value.mask);
+    });
+  }
+  return rows;
+}
+
+RecordRows RowBuilder::build_spawns(const CodecPlan& plan, const TypePlan& type,
+                                    const RecordFormat& format, const World& world,
+                                    const ChangeWindow& window, const std::uint16_t* anchor_indices,
+                                    Indices slots) {
+  const RecordRows rows = build_absolutes(format, world, slots);
+  const std::size_t anchor_value = format.column_count;
+  for (std::size_t row = 0; row < slots.size(); ++row) {
+    const std::size_t object_index = type.range.first_index + slots[row];
+    const Word age = window.get_spawn_ages()[object_index];
+    const Anchor anchor = read_anchor(plan, world, anchor_indices[object_index], age);
+    for (std::size_t index = 0; index < format.column_count; ++index) {
+      const ColumnPlan& column = *format.values[index].column;
+      std::int32_t& value = rows.get_residuals(index)[row];
+      value = extend_sign(
+          static_cast<Word>(value) - anchor.get_origin(type, column, world, slots[row], age),
+          column.value_mask);
+    }
+    rows.get_predictions(anchor_value)[row] = 0;
+    rows.get_residuals(anchor_value)[row] = extend_sign(anchor_indices[object_index], kAnchorMask);
+  }
+  return rows;
+}
+
+void find_update_candidates(const TypePlan& type, const RecordFormat& format, const World& world,
+                            const ChangeWindow& window, MaskSpan slots) {
+  bool has_changed = false;
+  bool is_nonlinear = false;
+  for (const ValueFormat& value : std::span(format.values).first(format.column_count)) {
+    has_changed = has_changed || window.has_changed(*value.column);
+    is_nonlinear = is_nonlinear || !value.column->motion.is_linear;
+  }
+  if (!has_changed && !is_nonlinear) {
+    std::ranges::fill(slots, 0);
+    return;
+  }
+  const ConstMaskSpan candidates =
+      is_nonlinear ? world.get_alive_mask().get_words() : window.get_changes(kPublicChanges);
+  std::ranges::transform(get_blocks(candidates, type.range),
+                         get_blocks(window.get_replaced(window.get_age()), type.range),
+                         slots.begin(), [](auto bits, auto replaced) { return bits & ~replaced; });
+}
+
+}  // namespace tickwire
+#endif

@@ -1,0 +1,50 @@
+// Selects the objects of each view, and compares them with the viewer's earlier views.
+#pragma once
+
+#include "snapshot/encoder/change_window.h"
+#include "snapshot/encoder/client_view.h"
+#include "snapshot/encoder/encoder.h"
+#include "snapshot/format/record_format.h"
+#include "world/radius_selector.h"
+
+namespace tickwire {
+
+// The division of the columns into chained and direct ones, and when it has changed.
+struct ColumnDivision {
+  explicit ColumnDivision(const CodecPlan& plan)
+      : formats(plan), demotion_ticks(plan.types.size()), direct_objects(plan.block_count) {}
+
+  RecordFormats formats;
+  std::uint32_t version = 0;
+  std::vector<Tick> demotion_ticks;           // By type: when a direct column last became chained.
+  std::vector<std::uint64_t> direct_objects;  // The indices of the types with direct columns.
+};
+
+// The streams of one match.
+class ViewPlanner {
+ public:
+  // The arguments must outlive the planner.
+  ViewPlanner(const TickHistory& history, const ColumnDivision& division);
+
+  // Sets `stream` and `visible` of each view.
+  void select_objects(std::span<ClientView> views, RadiusSelector& selector);
+  // Sets the chunks, `kept` and `recent_additions`. For a baseline that the stream lacks, as on a
+  // promoted standby, it rewinds a copy of the world and evaluates the rule for that. Ascending
+  // ages share one rewind.
+  void plan_view(ClientView& view, const SnapshotRequest& request, ChangeWindow& window,
+                 ViewLists& lists);
+
+ private:
+  void trim_stream(const ClientView& view, const SnapshotRequest& request) const;
+  void plan_stream_chunk(ClientView& view, ChangeWindow& window, ViewLists& lists) const;
+  void plan_standalone_chunk(ClientView& view, ChangeWindow& window, ViewLists& lists);
+  void find_recent_additions(ClientView& view, ViewLists& lists) const;
+
+  const TickHistory& history_;
+  const ColumnDivision& division_;
+  std::vector<std::optional<ViewerStream>> streams_;
+  ObjectMask selection_;
+  std::optional<World> rewound_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,73 @@
+// The chunks that one viewer may not have received yet, and what its next chunk continues from.
+#pragma once
+
+#include "snapshot/format/payload_format.h"
+#include "snapshot/kernels/scratch_memory.h"
+
+namespace tickwire {
+
+// What a client knows after a chunk, apart from its view.
+struct ChunkContext {
+  ChunkModel model;
+  std::vector<std::uint16_t> table_versions;
+};
+
+struct Departure {
+  std::uint16_t index = 0;
+  std::uint16_t tick = 0;  // Of the first view without the object, modulo 2^16.
+};
+
+class ViewerStream {
+ public:
+  // A tick that was encoded for the viewer. A chunk leads to it from the previous boundary.
+  struct Boundary {
+    Tick tick = 0;
+    // The totals of all chunks up to this one, modulo 2^32.
+    std::uint32_t byte_end = 0;
+    std::uint32_t addition_end = 0;
+    // A client may have got this view without the earlier chunks, so the next chunk restarts.
+    bool is_standalone = false;
+  };
+
+  ViewerStream();
+
+  // Oldest first. Empty before the viewer's first snapshot.
+  [[nodiscard]] std::span<const Boundary> get_boundaries() const { return boundaries_; }
+  // Returns the boundaries from `tick` on, or none if it is not one.
+  [[nodiscard]] std::span<const Boundary> find_boundaries(Tick tick) const;
+  // Returns the chunks that follow `boundary`, each after its size.
+  [[nodiscard]] ByteSpan get_bytes_after(const Boundary& boundary) const {
+    return std::span(bytes_).last(boundaries_.back().byte_end - boundary.byte_end);
+  }
+  // Returns the indices of the objects that the chunk between two boundaries added.
+  [[nodiscard]] Indices get_additions(const Boundary& previous, const Boundary& boundary) const {
+    return std::span(additions_)
+        .last(boundaries_.back().addition_end - previous.addition_end)
+        .first(boundary.addition_end - previous.addition_end);
+  }
+
+  // Removes the boundaries before `tick`, apart from the newest.
+  void discard_before(Tick tick);
+  void clear();
+  // `chunk` and `additions` are ignored if there is no boundary yet.
+  void append_chunk(Tick tick, ByteSpan chunk, Indices additions);
+  void mark_standalone() { boundaries_.back().is_standalone = true; }
+  // These prefetch what planning reads, and what writing reads in addition.
+  void prefetch_for_plan() const;
+  void prefetch_for_write() const;
+
+  std::vector<std::uint64_t> visible;  // The objects of the view at the newest boundary.
+  // While the payloads are standalone: the live objects that were in any of their views.
+  std::vector<std::uint64_t> seen;
+  std::uint32_t format_version = 0;  // At the last restart.
+  ChunkContext context;
+  // The live objects that have left the view since the oldest boundary.
+  std::vector<Departure> departures;
+
+ private:
+  std::vector<Boundary> boundaries_;
+  Bytes bytes_;
+  std::vector<std::uint16_t> additions_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,216 @@
+// A range coder with a 64-bit range. Besides single symbols it takes whole intervals, so the
+// symbols of a record are multiplied out once and then appended to many payloads.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/bit_stream.h"
+
+namespace tickwire {
+
+__extension__ using UnsignedInt128 = unsigned __int128;
+
+// A part of [0, 1), in units of 2^-64.
+struct Interval {
+  std::uint64_t low = 0;
+  std::uint64_t width = ~std::uint64_t{0};
+};
+
+// The coder's range is at least 2^56, so an interval of this width leaves it at least 64.
+inline constexpr std::uint64_t kMinIntervalWidth = 1 << 14;
+// Probabilities of flags are in units of 2^-kProbabilityBits, and are neither 0 nor 1.
+inline constexpr unsigned kProbabilityBits = 12;
+
+constexpr std::uint32_t make_probability(std::uint32_t denominator) {
+  return (1U << kProbabilityBits) / denominator;
+}
+
+// The probability of a flag, which both sides learn from its earlier values.
+struct FlagModel {
+  void record_value(bool value) {
+    constexpr int kMargin = 24;
+    const int target = value ? (1 << kProbabilityBits) - kMargin : kMargin;
+    count += count < 16 ? 1 : 0;
+    probability = static_cast<std::uint16_t>(
+        probability + ((target - probability) >> std::bit_width(unsigned{count})));
+  }
+
+  std::uint16_t probability = make_probability(2);
+  std::uint8_t count = 0;
+};
+
+inline std::uint64_t multiply_high(std::uint64_t left, std::uint64_t right) {
+  return static_cast<std::uint64_t>(UnsignedInt128{left} * right >> 64);
+}
+
+// Does not check the size of its output. It accesses one byte before it, and 8 bytes after it.
+class RangeWriter {
+ public:
+  explicit RangeWriter(std::byte* output) : begin_(output), position_(output) {}
+
+  // Requires `interval.width >= kMinIntervalWidth`.
+  void write_interval(Interval interval) {
+    narrow_range(multiply_high(range_, interval.low), multiply_high(range_, interval.width));
+  }
+
+  // Writes the symbol that has `[first, first + count)` of `2^bit_count` units, up to 2^32.
+  void write_units(std::uint64_t first, std::uint64_t count, unsigned bit_count) {
+    const std::uint64_t unit = range_ >> bit_count;
+    narrow_range(unit * first, unit * count);
+  }
+
+  void write_bits(std::uint32_t value, unsigned bit_count) { write_units(value, 1, bit_count); }
+
+  // `probability` is that of true. False comes first, so a few false flags alone take no byte.
+  void write_flag(bool value, std::uint32_t probability) {
+    const std::uint32_t false_units = make_probability(1) - probability;
+    write_units(false_units & (0U - value), value ? probability : false_units, kProbabilityBits);
+  }
+
+  void write_flag(bool value, FlagModel& model) {
+    write_flag(value, model.probability);
+    model.record_value(value);
+  }
+
+  // An exponential-Golomb code.
+  void write_number(std::uint32_t value) {
+    const std::uint64_t biased = std::uint64_t{value} + 1;
+    const auto suffix_bits = static_cast<unsigned>(std::bit_width(biased >> 1));
+    // The prefix is a run of zeros and a one. The longest has no one.
+    const std::uint64_t unit_count = std::uint64_t{1} << 31 >> suffix_bits;
+    write_units(unit_count, std::max<std::uint64_t>(unit_count, 1), 32);
+    write_bits(static_cast<std::uint32_t>(biased & make_low_mask(suffix_bits)), suffix_bits);
+  }
+
+  // Returns the output, which the reader extends with zeros. No write may follow.
+  ByteSpan finish() {
+    const bool needs_byte = 0 - low_ >= range_;
+    add_to_low(needs_byte ? make_low_mask(56) : 0 - low_);
+    *position_ = static_cast<std::byte>(low_ >> 56);
+    return {begin_, position_ + (needs_byte ? 1 : 0)};
+  }
+
+ private:
+  void add_to_low(std::uint64_t offset) {
+    auto* byte = reinterpret_cast<std::uint8_t*>(position_) - 1;
+    const unsigned sum = *byte + (__builtin_add_overflow(low_, offset, &low_) ? 1U : 0U);
+    *byte = static_cast<std::uint8_t>(sum);
+    if (sum > UINT8_MAX) [[unlikely]] {
+      while (++*--byte == 0) {
+      }
+    }
+  }
+
+  void narrow_range(std::uint64_t offset, std::uint64_t range) {
+    add_to_low(offset);
+    const std::uint64_t bytes = __builtin_bswap64(low_);
+    std::memcpy(position_, &bytes, sizeof bytes);
+    const int shift = __builtin_clzll(range) & 56;
+    position_ += shift / 8;
+    low_ <<= shift;
+    range_ = range << shift;
+  }
+
+  std::byte* begin_;
+  std::byte* position_;
+  std::uint64_t low_ = 0;
+  std::uint64_t range_ = ~std::uint64_t{0};
+};
+
+// Reads untrusted bytes. After a failure it returns arbitrary values within the requested ranges.
+class RangeReader {
+ public:
+  explicit RangeReader(ByteSpan input) : input_(input), code_(load_bytes(0)) {
+    narrow_range(0, range_);
+  }
+
+  // Returns a point of the next interval.
+  [[nodiscard]] std::uint64_t peek_point() const {
+    return static_cast<std::uint64_t>((UnsignedInt128{code_} << 64 | ~std::uint64_t{0}) / range_);
+  }
+  void skip_interval(Interval interval) {
+    narrow_range(multiply_high(range_, interval.low), multiply_high(range_, interval.width));
+  }
+
+  // Returns one of the `2^bit_count` units of the next symbol.
+  [[nodiscard]] std::uint64_t peek_unit(unsigned bit_count) const {
+    return std::min(code_ / (range_ >> bit_count), make_low_mask(bit_count));
+  }
+  void skip_units(std::uint64_t first, std::uint64_t count, unsigned bit_count) {
+    const std::uint64_t unit = range_ >> bit_count;
+    narrow_range(unit * first, unit * count);
+  }
+
+  std::uint32_t read_bits(unsigned bit_count) {
+    const std::uint64_t value = peek_unit(bit_count);
+    skip_units(value, 1, bit_count);
+    return static_cast<std::uint32_t>(value);
+  }
+
+  bool read_flag(std::uint32_t probability) {
+    const std::uint32_t false_units = make_probability(1) - probability;
+    const bool value = code_ >= (range_ >> kProbabilityBits) * false_units;
+    skip_units(false_units & (0U - value), value ? probability : false_units, kProbabilityBits);
+    return value;
+  }
+
+  bool read_flag(FlagModel& model) {
+    const bool value = read_flag(model.probability);
+    model.record_value(value);
+    return value;
+  }
+
+  // Fails, and returns 0, if the number exceeds `max_value`.
+  std::uint32_t read_number(std::uint32_t max_value = UINT32_MAX) {
+    const auto suffix_bits = static_cast<unsigned>(32 - std::bit_width(peek_unit(32)));
+    const std::uint64_t unit_count = std::uint64_t{1} << 31 >> suffix_bits;
+    skip_units(unit_count, std::max<std::uint64_t>(unit_count, 1), 32);
+    const std::uint64_t value = read_bits(suffix_bits) + make_low_mask(suffix_bits);
+    if (value > max_value) {
+      fail();
+      return 0;
+    }
+    return static_cast<std::uint32_t>(value);
+  }
+
+  void fail() { has_failed_ = true; }
+  [[nodiscard]] bool is_ok() const { return !has_failed_ && byte_index_ <= input_.size(); }
+  // True if every read succeeded and no byte is left.
+  [[nodiscard]] bool is_complete() const { return is_ok() && byte_index_ + 1 >= input_.size(); }
+  // The information that has been read.
+  [[nodiscard]] double count_bits() const {
+    return 8 * static_cast<double>(byte_index_) + 64 - std::log2(static_cast<double>(range_));
+  }
+
+ private:
+  [[nodiscard]] std::uint64_t load_bytes(std::size_t index) const {
+    std::uint64_t bytes = 0;
+    if (index + sizeof bytes <= input_.size()) [[likely]] {
+      std::memcpy(&bytes, &input_[index], sizeof bytes);
+    } else if (index < input_.size()) {
+      std::memcpy(&bytes, &input_[index], input_.size() - index);
+    }
+    return __builtin_bswap64(bytes);
+  }
+
+  void narrow_range(std::uint64_t offset, std::uint64_t range) {
+    code_ -= offset;
+    if (code_ >= range) [[unlikely]] {
+      has_failed_ = true;
+      code_ = 0;
+    }
+    const int shift = __builtin_clzll(range) & 56;
+    code_ = code_ << shift | load_bytes(byte_index_ + 8) >> 1 >> (63 - shift);
+    range_ = range << shift;
+    byte_index_ += static_cast<std::size_t>(shift / 8);
+  }
+
+  ByteSpan input_;
+  std::size_t byte_index_ = 0;  // Of the highest byte of `code_`.
+  std::uint64_t code_;          // The input minus the low end of the range; below `range_`.
+  std::uint64_t range_ = ~std::uint64_t{0};
+  bool has_failed_ = false;
+};
+
+}  // namespace tickwire
