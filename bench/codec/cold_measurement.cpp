@@ -44,7 +44,8 @@ struct EncodedMatch {
       const Tick baseline = world.get_tick() - options.get_age(viewer);
       requests.push_back({static_cast<PlayerIndex>(viewer),
                           history.has_baseline(baseline) ? std::optional(baseline) : std::nullopt,
-                          baseline, options.depth});
+                          baseline,
+                          {options.depth}});
     }
     payloads.clear();
     encoder.encode(requests, payloads);

@@ -12,7 +12,7 @@ struct MeasurementOptions {
   // The clients are dealt to these ages in turn.
   Tick min_age = 8;
   Tick max_age = 8;
-  std::size_t depth = 0;  // See SnapshotRequest.
+  std::uint8_t depth = 0;  // See Redundancy.
   // This many ticks are encoded before any is decoded. With 1, both sides find their caches cold.
   std::size_t batch_tick_count = 60;
   bool prints_breakdown = false;  // To standard error. Counting bits slows decoding.

@@ -105,6 +105,7 @@ struct ClientStats {
   std::uint64_t primary_change_count = 0;
   std::uint64_t frame_count = 0;          // Calls of `interpolate` that returned a frame.
   std::uint64_t starved_frame_count = 0;  // Frames that were held at the newest view.
+  std::uint64_t model_byte_count = 0;     // Of the code tables in the applied snapshots.
 };
 
 struct OutgoingDatagram {

@@ -56,7 +56,7 @@ struct ClientMessage {
   std::uint16_t replica_list_hash = 0;
   EventSequence next_event = 0;  // The client has every event of its audience below this.
   std::optional<Tick> baseline_tick;
-  std::uint8_t snapshot_depth = 0;  // The requested SnapshotRequest::depth. Only with a baseline.
+  std::uint8_t snapshot_depth = 0;  // The requested Redundancy::depth. Only with a baseline.
   std::optional<LinkReport> report;
   std::optional<std::uint64_t> path_response;
   // The first kMaxEventRangeCount ranges from `next_event` on whose events the client holds, but

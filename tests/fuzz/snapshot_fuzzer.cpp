@@ -32,7 +32,7 @@ void run_session(FuzzedDataProvider& input) {
   const World& world = source.get_world();
   CodecLoopback loopback(world.share_layout(), source.get_rule());
   const auto age = input.ConsumeIntegralInRange<Tick>(1, 8);
-  const auto depth = input.ConsumeIntegralInRange<std::size_t>(0, 4);
+  const auto depth = input.ConsumeIntegralInRange<std::uint8_t>(0, 4);
   loopback.add_client(0, age, depth);
   World expected_view(world.share_layout());
   // After a mutation or a loss, the client may lack a baseline or hold other tables.

@@ -67,13 +67,12 @@ TEST(PathMtuTest, ClientWithA1200ByteBufferLosesNoSnapshot) {
 TEST(PathMtuTest, ShrinkingPathCostsOneRoundTripOfSnapshots) {
   // Snapshots of one datagram that exceeds the new limit, at two round trips, and of four.
   for (const auto& [ball_count, rtt_ms] :
-       std::map<double, int>{{20'000, 40}, {4800, 200}, {19'000, 200}}) {
+       std::map<double, int>{{20'000, 40}, {6500, 200}, {19'000, 200}}) {
     LinkOptions link = make_link(1500, rtt_ms);
     link.downlink_kbit_s = 100'000;
     // No datagram of events reveals the losses.
     SessionCluster cluster(make_spec(ball_count, /*event_interval_ticks=*/1000), 1);
     SessionClient& client = cluster.join_client("alice", link);
-    client.requests_depth = false;
     cluster.run_for(2s);
     ASSERT_EQ(get_datagram_size(cluster, client), 1452);
     const std::size_t first_index = client.views.size() - 1;
@@ -86,9 +85,8 @@ TEST(PathMtuTest, ShrinkingPathCostsOneRoundTripOfSnapshots) {
 }
 
 TEST(PathMtuKnownIssueTest, ViewStaysWithin100MillisecondsWhenThePathShrinks) {
-  SessionCluster cluster(make_spec(4800, /*event_interval_ticks=*/1000), 1);
+  SessionCluster cluster(make_spec(6500, /*event_interval_ticks=*/1000), 1);
   SessionClient& client = cluster.join_client("alice", make_link(1500, 200));
-  client.requests_depth = false;
   cluster.run_for(2s);
   const std::size_t first_index = client.views.size() - 1;
   limit_downlink(client, 1252);

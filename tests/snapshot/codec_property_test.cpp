@@ -18,7 +18,7 @@ struct Conditions {
   int jitter_ticks = 0;
   double failover_probability = 0;
   double skip_probability = 0;  // Of a client's snapshot, before it is encoded.
-  std::size_t depth = 0;
+  std::uint8_t depth = 0;
 };
 
 struct Snapshot {
@@ -90,8 +90,10 @@ class Simulation {
         continue;
       }
       const std::optional<Tick> tick = sessions_[viewer].acknowledged_tick;
-      requests.push_back({viewer, tick && history_.has_baseline(*tick) ? tick : std::nullopt,
-                          conditions_.depth != 0 ? tick : std::nullopt, conditions_.depth});
+      requests.push_back({viewer,
+                          tick && history_.has_baseline(*tick) ? tick : std::nullopt,
+                          conditions_.depth != 0 ? tick : std::nullopt,
+                          {conditions_.depth}});
     }
     encoder_->encode(requests, payloads_);
     for (const SnapshotRequest& request : requests) {
@@ -186,7 +188,7 @@ TEST(CodecPropertyTest, SkippedTicksAndFoldedChunksDecodeToTheProjectedView) {
                            .min_delay_ticks = generate_int(1, 8),
                            .failover_probability = generate_int(0, 2) / 100.0,
                            .skip_probability = generate_int(0, 60) / 100.0,
-                           .depth = static_cast<std::size_t>(generate_int(2, 6))});
+                           .depth = static_cast<std::uint8_t>(generate_int(2, 6))});
     simulation.run(200);
     RC_ASSERT(simulation.get_delta_count() > 20);
   });

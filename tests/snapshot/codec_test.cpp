@@ -29,11 +29,11 @@ struct Connection : UnitSchema {
 
   // Ends the tick.
   Snapshot encode(std::optional<Tick> baseline, std::optional<Tick> acknowledged = {},
-                  std::size_t depth = 0) {
+                  std::uint8_t depth = 0) {
     WorldAccess::canonicalize(world);
     history.record(world);
     Snapshot snapshot{baseline, {}, World(world.share_layout())};
-    SnapshotRequest request{0, baseline, acknowledged, depth};
+    SnapshotRequest request{0, baseline, acknowledged, {depth}};
     encoder.encode({&request, 1}, snapshot.payload);
     project_view(world, *rule, 0, snapshot.view);
     WorldAccess::set_tick(world, world.get_tick() + 1);

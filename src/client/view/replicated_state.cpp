@@ -109,6 +109,7 @@ void ReplicatedState::prefetch() const {
 ClientStats ReplicatedState::get_stats() const {
   ClientStats stats = counters_;
   stats.interpolation_delay = from_seconds(interpolator_.get_delay_ticks() / session_.tick_rate);
+  stats.model_byte_count = decoder_.get_model_byte_count();
   stats.frame_count = interpolator_.get_frame_count();
   stats.starved_frame_count = interpolator_.get_starved_frame_count();
   return stats;

@@ -118,7 +118,9 @@ std::optional<SentSnapshot> ClientLink::send_snapshot(const ServerMessage& messa
   transfer_ = {.layout = layout,
                .first_number = cipher_.get_next_number(),
                .shard_count = layout.data_count +
-                              choose_parity_count(layout.data_count, plan.parity_loss_rate)};
+                              std::max<std::size_t>(
+                                  choose_parity_count(layout.data_count, plan.parity_loss_rate),
+                                  plan.min_parity_count)};
   const std::size_t shard_overhead = kShardOverheadBytes - kIpv4OverheadBytes + get_ip_overhead();
   const SentSnapshot sent{
       .payload_size = payload.size(),
@@ -151,8 +153,9 @@ void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now
   for (bool continues = ignores_budget || index == 0 || budget_.check_credit(now + max_queue);
        continues; ++index) {
     continues = index + 1 < transfer_.shard_count &&
-                (ignores_budget || index + 1 < min_count ||
-                 budget_.check_credit_after(wire_size, now, max_queue));
+                (ignores_budget ||
+                 budget_.check_credit_after(
+                     wire_size, now, index + 1 < min_count ? BurstLimit::kMaxQueue : max_queue));
     header.clear();
     write_shard_header({.packet_offset = static_cast<std::uint16_t>(cipher_.get_next_number() -
                                                                     transfer_.first_number),

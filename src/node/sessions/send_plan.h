@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "node/sessions/event_sender.h"
+#include "snapshot/encoder/redundancy.h"
 
 namespace tickwire {
 
@@ -19,8 +20,9 @@ struct SnapshotPlan {
   bool is_paced = true;      // Shards that exceed the budget wait for later ticks.
   std::optional<Tick> baseline;
   std::optional<Tick> acknowledged;  // Older than `baseline` if that is a snapshot in flight.
-  std::uint8_t depth = 0;            // See SnapshotRequest.
-  double parity_loss_rate = 0;       // The shard loss that parity is chosen for.
+  Redundancy redundancy;
+  std::uint8_t min_parity_count = 0;
+  double parity_loss_rate = 0;  // The shard loss that parity is chosen for.
 };
 
 struct SentSnapshot {

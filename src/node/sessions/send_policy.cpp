@@ -33,6 +33,17 @@ constexpr Duration kOldEventAge = 100ms;
 constexpr Duration kOldEventInterval = 50ms;
 // With a longer round trip, a usual outage is over before the silence shows it.
 constexpr Duration kMaxOutageRepeatRoundTrip = 60ms;
+// A snapshot that repairs a long run of losses takes at most this share of a tick's allowance, so
+// that the next one need not be skipped.
+constexpr double kRepairShare = 0.9;
+constexpr Tick kRepairCountAfterShrink = 2;
+// What a datagram needs apart from its snapshot.
+constexpr std::size_t kUsualMessageAndTailBytes = 56;
+// With much loss that is independent, as a small depth shows, some snapshots of one datagram are
+// sent twice. At 10% that lowers the view lag's p99.9 by 5 ms, for a quarter more bytes.
+constexpr double kMinDuplicateLossRate = 0.07;
+constexpr std::uint8_t kMaxIndependentLossDepth = 5;
+constexpr Tick kDuplicateInterval = 4;
 // The margin below the cap covers the one snapshot by which a second can exceed its allowance.
 constexpr double kCapShare = 0.97;
 
@@ -168,10 +179,12 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   if (sent_tick_ == tick || baseline_ >= tick || link.flow == LinkFlow::kDown) {
     return;
   }
-  if (std::exchange(max_shard_size_, link.max_shard_size) > link.max_shard_size &&
-      !has_had_baseline_) {
-    // The first view did not fit the path. Its bytes must not delay the next attempt.
-    reset_sent_tick();
+  if (std::exchange(max_shard_size_, link.max_shard_size) > link.max_shard_size) {
+    shrink_tick_ = tick;
+    if (!has_had_baseline_) {
+      // The first view did not fit the path. Its bytes must not delay the next attempt.
+      reset_sent_tick();
+    }
   }
   if (link.shard_loss_rate > kOverflowLossRate) {
     // The queue overflows. Small chained deltas would hide that their baseline never arrives.
@@ -217,6 +230,9 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   plan.is_link_limited = is_due && !is_early && !link.has_event_backlog &&
                          (has_queue || (deficit_ > 0 && link.usable_rate == link.rate &&
                                         link.rate < context_.max_rate));
+  if (link.has_unsent_shards || has_queue || deficit_ > 0) {
+    limited_tick_ = tick;
+  }
   if (!is_due || has_queue || deficit_ > 0 || is_early) {
     const bool is_chain_due = is_due && can_chain && chain_interval != 0 &&
                               tick - in_flight.back().tick >= chain_interval && !has_queue &&
@@ -238,7 +254,8 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   // A full snapshot is large enough to overflow a queue that has held every delta.
   snapshot.is_paced = link.is_budgeted() || !snapshot.baseline;
   snapshot.acknowledged = baseline_;
-  snapshot.depth = choose_depth(link, snapshot);
+  snapshot.redundancy = choose_redundancy(link, snapshot, allowance);
+  snapshot.min_parity_count = needs_duplicate(link, snapshot, allowance) ? 1 : 0;
   window_[0] = true;
   sent_tick_ = tick;
   if (snapshot.kind == SnapshotKind::kRecovery) {
@@ -287,16 +304,33 @@ std::optional<Tick> SendPolicy::choose_variable_link_baseline(const LinkState& l
   return baseline_;
 }
 
-std::uint8_t SendPolicy::choose_depth(const LinkState& link, const SnapshotPlan& plan) const {
-  if (plan.kind != SnapshotKind::kAcknowledged || link.kind != LinkKind::kSteady) {
-    return 0;
+Redundancy SendPolicy::choose_redundancy(const LinkState& link, const SnapshotPlan& plan,
+                                         double allowance) const {
+  // The depth counts attempts, and a skipped or chained snapshot is none.
+  if (plan.kind != SnapshotKind::kAcknowledged || link.kind != LinkKind::kSteady ||
+      limited_tick_ > *plan.baseline) {
+    return {};
   }
   // The client may have missed more snapshots than the depth covers if its acknowledgement is
-  // overdue.
+  // overdue, or if they were too large for the path.
   const Tick max_age =
       context_.count_ticks(link.round_trip_time + kAcknowledgementDelay) + requested_depth_;
-  const bool is_overdue = context_.match.get_tick() - *plan.baseline > max_age;
-  return is_overdue ? 0 : requested_depth_;
+  const bool is_overdue = planned_tick_ - *plan.baseline > max_age ||
+                          planned_tick_ - shrink_tick_ < kRepairCountAfterShrink;
+  const double repair_size = std::min<double>(allowance * kRepairShare, UINT16_MAX);
+  return {
+      .depth = requested_depth_,
+      .repair_size = static_cast<std::uint16_t>(is_overdue ? repair_size : 0),
+      .target_size = static_cast<std::uint16_t>(link.max_shard_size - kUsualMessageAndTailBytes)};
+}
+
+bool SendPolicy::needs_duplicate(const LinkState& link, const SnapshotPlan& plan,
+                                 double allowance) const {
+  return plan.redundancy.depth != 0 && plan.redundancy.depth <= kMaxIndependentLossDepth &&
+         link.loss_rate > kMinDuplicateLossRate &&
+         (planned_tick_ + context_.rate_phase) % kDuplicateInterval == 0 &&
+         2 * mean_snapshot_bytes_ < allowance && !context_.is_shedding() &&
+         !context_.gateway.is_congested;
 }
 
 double SendPolicy::get_allowance(const LinkState& link, bool is_recovery) const {

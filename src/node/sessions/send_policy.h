@@ -50,7 +50,10 @@ class SendPolicy {
   [[nodiscard]] SnapshotPlan choose_preferred_snapshot(const TickHistory& history,
                                                        const LinkState& link) const;
   [[nodiscard]] std::optional<Tick> choose_variable_link_baseline(const LinkState& link) const;
-  [[nodiscard]] std::uint8_t choose_depth(const LinkState& link, const SnapshotPlan& plan) const;
+  [[nodiscard]] Redundancy choose_redundancy(const LinkState& link, const SnapshotPlan& plan,
+                                             double allowance) const;
+  [[nodiscard]] bool needs_duplicate(const LinkState& link, const SnapshotPlan& plan,
+                                     double allowance) const;
   // Returns the bytes per tick that the snapshots may take.
   [[nodiscard]] double get_allowance(const LinkState& link, bool is_recovery) const;
   // Returns the deficit, in bytes, above which chained snapshots are skipped too.
@@ -78,7 +81,9 @@ class SendPolicy {
   std::bitset<kMaxTickRate> window_;
   bool was_limit_minimal_ = false;  // The rate limit was kMinSnapshotRate at `planned_tick_`.
   Tick planned_tick_ = 0;
+  Tick limited_tick_ = 0;           // When the link last had no room for the preferred snapshot.
   std::size_t max_shard_size_ = 0;  // Of the link at `planned_tick_`.
+  Tick shrink_tick_ = 0;            // When that last fell.
   Tick full_tail_tick_ = 0;         // When the old events were last repeated.
   // In bytes, as sent.
   double deficit_ = 0;  // The excess over the accumulated allowance.

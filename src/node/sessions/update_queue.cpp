@@ -47,7 +47,7 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
     entry.plan = sessions[player]->plan_tick(history_, now);
     if (entry.plan.snapshot) {
       requests_.push_back({player, entry.plan.snapshot->baseline, entry.plan.snapshot->acknowledged,
-                           entry.plan.snapshot->depth});
+                           entry.plan.snapshot->redundancy});
     }
   }
   encoder_error_ = catch_game_exception([&] {

@@ -190,6 +190,7 @@ void BotPlayer::stop(TimePoint now) {
     check_snapshot_rate();
     const ClientStats stats = client_->get_stats(get_client_time());
     ClientStatistics& statistics = context_.record.by_link[link_section_.name];
+    statistics.model_bytes_per_join.record(static_cast<double>(stats.model_byte_count));
     statistics.view_count += stats.view_count;
     statistics.correction_count += stats.correction_count;
     statistics.input_count += stats.submitted_input_count;

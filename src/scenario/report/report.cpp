@@ -74,6 +74,7 @@ Report to_json(const ClientStatistics& statistics) {
       {"misprediction_rate", to_share(statistics.correction_count, statistics.view_count)},
       {"predicted_input_share", to_share(statistics.predicted_input_count, statistics.input_count)},
       {"join_time_ms", to_json(statistics.join_time_ms)},
+      {"model_bytes_per_join", to_json(statistics.model_bytes_per_join)},
       {"failover_gap_ms", to_json(statistics.failover_gap_ms)},
       {"takeover_gap_ms", to_json(statistics.takeover_gap_ms)},
       {"handover_gap_ms", to_json(statistics.handover_gap_ms)},

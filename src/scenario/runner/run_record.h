@@ -33,6 +33,7 @@ struct ClientStatistics {
   Histogram downlink_datagram_rate_hz;
   Histogram uplink_datagram_rate_hz;
   Histogram snapshot_rate_hz;
+  Histogram model_bytes_per_join;
   std::uint64_t stall_count = 0;
   std::uint64_t degraded_second_count = 0;
   std::uint64_t view_count = 0;
@@ -46,9 +47,9 @@ struct ClientStatistics {
   TICKWIRE_FIELDS(view_age_ms, view_lag_ms, view_lag_without_exclusions_ms, view_lag_floor_ms,
                   render_age_ms, event_lag_ms, input_lag_ms, join_time_ms, failover_gap_ms,
                   takeover_gap_ms, handover_gap_ms, input_resume_ms, downlink_kbit_s, uplink_kbit_s,
-                  downlink_datagram_rate_hz, uplink_datagram_rate_hz, snapshot_rate_hz, stall_count,
-                  degraded_second_count, view_count, correction_count, input_count,
-                  predicted_input_count, client_time, excluded_time)
+                  downlink_datagram_rate_hz, uplink_datagram_rate_hz, snapshot_rate_hz,
+                  model_bytes_per_join, stall_count, degraded_second_count, view_count,
+                  correction_count, input_count, predicted_input_count, client_time, excluded_time)
 };
 
 // One step of the plots over time. It includes the warm-up and the excluded clients.

@@ -8,6 +8,15 @@ void ChunkLog::restart_at(Tick tick) {
   additions.clear();
 }
 
+std::size_t ChunkLog::count_table_bytes(std::size_t size) const {
+  std::size_t count = 0;
+  for (auto boundary = boundaries.rbegin();
+       boundary != boundaries.rend() && boundary->byte_end + size > bytes.size(); ++boundary) {
+    count += boundary->table_size;
+  }
+  return count;
+}
+
 void ChunkLog::discard_before(Tick tick) {
   constexpr std::ptrdiff_t kMinDiscardedCount = 8;  // Each call moves all that remains.
   const auto first = std::ranges::lower_bound(boundaries, tick, {}, &Boundary::tick);

@@ -12,6 +12,7 @@ struct ChunkLog {
     Tick tick = 0;
     std::size_t byte_end = 0;
     std::size_t addition_end = 0;
+    std::size_t table_size = 0;  // The bytes of the tables in the chunk that ends here.
   };
 
   explicit ChunkLog(const CodecPlan& plan)
@@ -23,6 +24,8 @@ struct ChunkLog {
   [[nodiscard]] std::span<const Boundary> find_boundaries(Tick tick) const {
     return {std::ranges::find(boundaries, tick, &Boundary::tick), boundaries.end()};
   }
+  // Returns the bytes of the tables in the chunks that end in the last `size` bytes.
+  [[nodiscard]] std::size_t count_table_bytes(std::size_t size) const;
   // May remove the boundaries before `tick`. Requires that the newest is not one of them.
   void discard_before(Tick tick);
 

@@ -22,7 +22,9 @@ class ChunkReader {
     if (!read_header()) {
       return false;
     }
+    const std::size_t table_start = reader_.get_byte_index();
     read_tables();
+    const std::size_t table_size = reader_.get_byte_index() - table_start;
     read_late_despawns();
     load_previous_residuals();
     for (const TypePlan& type : plan_.types) {
@@ -33,7 +35,7 @@ class ChunkReader {
     const ConstMaskSpan added = std::span(added_).first(plan_.block_count);
     for_each_bit(added, [&](std::size_t index) { read_addition(index); });
     std::ranges::transform(alive_, added, alive_.begin(), std::bit_or());
-    log_.boundaries.push_back({end_tick_, byte_end, log_.additions.size()});
+    log_.boundaries.push_back({end_tick_, byte_end, log_.additions.size(), table_size});
     return reader_.is_complete();
   }
 

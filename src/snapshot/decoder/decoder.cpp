@@ -190,6 +190,7 @@ struct SnapshotDecoder::State {
       return make_error(StatusCode::kDataLoss, "the view of tick {} does not match its checksum",
                         tick);
     }
+    model_byte_count += log.count_table_bytes(parts->block.size());
     if (!parts->is_standalone) {
       const std::size_t boundary_count = log.find_boundaries(views.get_ticks().back()).size();
       depth_estimator.record_snapshot(std::max<std::size_t>(boundary_count, 2) - 2);
@@ -210,6 +211,7 @@ struct SnapshotDecoder::State {
   DepthEstimator depth_estimator;
   std::vector<ViewChange> changes;
   bool has_unlisted_changes = false;
+  std::uint64_t model_byte_count = 0;
   BitUsage* usage = nullptr;
 };
 
@@ -266,6 +268,8 @@ std::optional<Tick> SnapshotDecoder::get_acknowledged_tick() const {
 std::uint8_t SnapshotDecoder::get_requested_depth() const {
   return state_->depth_estimator.get_depth();
 }
+
+std::uint64_t SnapshotDecoder::get_model_byte_count() const { return state_->model_byte_count; }
 
 std::span<const Tick> SnapshotDecoder::get_ticks() const { return state_->views.get_ticks(); }
 

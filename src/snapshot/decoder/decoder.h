@@ -38,8 +38,11 @@ class SnapshotDecoder {
   // be older than the newest view. Nullopt asks for a snapshot without a baseline.
   [[nodiscard]] std::optional<Tick> get_acknowledged_tick() const;
 
-  // The SnapshotRequest::depth that suits the losses so far. Send it with the acknowledgement.
+  // The Redundancy::depth that suits the losses so far. Send it with the acknowledgement.
   [[nodiscard]] std::uint8_t get_requested_depth() const;
+
+  // The bytes of code tables in all applied payloads, with every repeat.
+  [[nodiscard]] std::uint64_t get_model_byte_count() const;
 
   // The ticks of the retained views, in ascending order. The most recent ones are consecutive
   // applied views. The span, and the results of the next three functions, are valid until the next

@@ -15,7 +15,7 @@ class DepthEstimator {
  public:
   // Call it for each applied snapshot, with the number of snapshots that were missed before it.
   void record_snapshot(std::size_t missed_count);
-  // See SnapshotRequest::depth.
+  // See Redundancy::depth.
   [[nodiscard]] std::uint8_t get_depth() const { return depth_; }
 
  private:

@@ -84,7 +84,7 @@ void RecordReader::read_values(const TypePlan& type, RecordClass record_class,
   double bit_count = usage_ != nullptr ? intervals.count_bits() : 0;
   for (std::size_t position = 0; position < format.values.size(); ++position) {
     const std::size_t index = format.get_coded_value(position);
-    const ValueModel& model = get_model(table, index);
+    const ValueModel& model = get_model(format, table, index);
     std::int32_t feature = 0;
     std::int32_t regressor = 0;
     compute_inputs(model.feature, model.radius, format, index, row, &feature);

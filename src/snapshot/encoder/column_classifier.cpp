@@ -7,12 +7,13 @@ namespace {
 
 constexpr std::size_t kDirectAge = 8;
 constexpr Tick kSampleInterval = 37;  // A prime, so that it does not follow a period of the game.
-constexpr int kMinSampleCount = 3;
+constexpr int kEarlySampleCount = 3;  // These are from consecutive ticks.
 constexpr int kMaxSampleCount = 8;
 constexpr std::size_t kMaxSampledObjectCount = 64;
 // A snapshot has about seven chunks. Chaining a column again resends the objects of its type, so
 // that needs a larger gain.
-constexpr float kPromotionChunkCount = 5.5F;
+constexpr float kPromotionChunkCount = 5.75F;
+constexpr float kPromotionPriorSampleCount = 0.4F;  // Few samples must show a larger gain.
 constexpr float kPromotionMarginBits = 64;
 constexpr float kDemotionChunkCount = 8;
 constexpr float kDemotionMarginBits = 512;
@@ -38,7 +39,7 @@ bool ColumnClassifier::sample_changes(const RecordFormats& formats, ChangeWindow
     return false;
   }
   sample_count_ = std::min(sample_count_ + 1, kMaxSampleCount);
-  next_tick_ = tick + (sample_count_ < kMinSampleCount ? 1 : kSampleInterval);
+  next_tick_ = tick + (sample_count_ < kEarlySampleCount ? 1 : kSampleInterval);
   const float weight = 1 / static_cast<float>(sample_count_);
   for (Cost& cost : costs_) {
     cost = {cost.chained * (1 - weight), cost.direct * (1 - weight)};
@@ -52,7 +53,7 @@ bool ColumnClassifier::sample_changes(const RecordFormats& formats, ChangeWindow
     }
   }
   add_anchor_costs(window, weight);
-  return sample_count_ >= kMinSampleCount;
+  return true;
 }
 
 void ColumnClassifier::add_update_costs(const TypePlan& type, const RecordFormat& format,
@@ -114,6 +115,9 @@ void ColumnClassifier::add_anchor_costs(const ChangeWindow& window, float weight
 }
 
 ColumnSet ColumnClassifier::select_direct_columns(const TypePlan& type, ColumnSet current) const {
+  const auto sample_count = static_cast<float>(sample_count_);
+  const float promotion_factor =
+      kPromotionChunkCount * sample_count / (sample_count + kPromotionPriorSampleCount);
   ColumnSet selected = 0;
   for (const std::uint8_t index : type.public_columns) {
     const ColumnPlan& column = type.columns[index];
@@ -121,7 +125,7 @@ ColumnSet ColumnClassifier::select_direct_columns(const TypePlan& type, ColumnSe
     const bool is_direct =
         contains_column(current, column)
             ? cost.direct < kDemotionChunkCount * cost.chained + kDemotionMarginBits
-            : cost.direct < kPromotionChunkCount * cost.chained - kPromotionMarginBits;
+            : cost.direct < promotion_factor * cost.chained - kPromotionMarginBits;
     selected |= ColumnSet{is_direct} << column.record_position;
   }
   return selected;

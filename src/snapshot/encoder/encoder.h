@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "snapshot/encoder/redundancy.h"
 #include "snapshot/history/tick_history.h"
 
 namespace tickwire {
@@ -16,10 +17,7 @@ struct SnapshotRequest {
   // No later request has an older baseline than both this tick and `baseline`. Without it, the
   // encoder keeps the chunks for any baseline.
   std::optional<Tick> acknowledged;
-  // The payload is enough for a client that has one of the `depth` previous views that were encoded
-  // for it. One that has missed them all needs several payloads. With 0, the baseline is enough.
-  // Other values apply only if `baseline` equals `acknowledged`.
-  std::size_t depth = 0;
+  Redundancy redundancy;  // Applies only if `baseline` equals `acknowledged`.
   // Set by the encoder: the position of the payload in the output.
   std::size_t offset = 0;
   std::size_t size = 0;

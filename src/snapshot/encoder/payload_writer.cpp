@@ -340,17 +340,40 @@ void extend_stream(const PayloadRequest& request, WriterScratch& scratch) {
   stream.visible.assign(view.visible.begin(), view.visible.end());
 }
 
-// Writes the chunks since the baseline, with the older ones folded into the newer ones.
-void write_window(const PayloadRequest& request, Bytes& output) {
+std::size_t choose_block_size(const ViewerStream& stream,
+                              std::span<const ViewerStream::Boundary> boundaries,
+                              Redundancy redundancy, std::size_t other_size) {
+  const auto count_bytes = [&](std::size_t chunk_count) {
+    return stream
+        .get_bytes_after(
+            boundaries[boundaries.size() - 1 - std::min(chunk_count, boundaries.size() - 1)])
+        .size();
+  };
+  const auto get_room = [&](std::size_t size) { return size - std::min(size, other_size); };
+  const std::size_t size = count_bytes(redundancy.depth);
+  if (redundancy.repair_size != 0) {
+    return std::clamp(get_room(redundancy.repair_size), size, count_bytes(SIZE_MAX));
+  }
+  // A second datagram delays a view about as much as a depth that is lower by 1.5 does.
+  const std::size_t room = get_room(redundancy.target_size);
+  const bool is_trimmed = redundancy.depth < boundaries.size() && room < size &&
+                          room >= count_bytes(2) && 2 * (size - room) * redundancy.depth < 3 * size;
+  return is_trimmed ? room : size;
+}
+
+// Writes the chunks since the baseline, with the older ones folded into the newer ones. The rest of
+// the payload has `other_size` bytes.
+void write_window(const PayloadRequest& request, std::size_t other_size, Bytes& output) {
   const SnapshotRequest& options = request.options;
   const ViewerStream& stream = *request.view.stream;
   const std::span boundaries = stream.find_boundaries(*options.baseline);
   const ByteSpan window = stream.get_bytes_after(boundaries.front());
   // At any other baseline, the client may not know the position of the window in the stream.
-  const bool folds = options.depth != 0 && options.depth < boundaries.size() &&
-                     options.baseline == options.acknowledged && !boundaries.front().is_standalone;
+  const bool may_fold = options.redundancy.depth != 0 && options.baseline == options.acknowledged &&
+                        !boundaries.front().is_standalone;
   const ByteSpan block =
-      folds ? stream.get_bytes_after(boundaries[boundaries.size() - 1 - options.depth]) : window;
+      may_fold ? window.last(choose_block_size(stream, boundaries, options.redundancy, other_size))
+               : window;
   const ByteSpan older = window.first(window.size() - block.size());
   ByteWriter writer(output);
   writer.write_varint(older.size() + 1);
@@ -375,7 +398,9 @@ void write_payload(const PayloadRequest& request, WriterScratch& scratch, Bytes&
         request, view.standalone_chunk, scratch.standalone_context, true,
         reserve_section(request.plan, scratch.chunk)));
   } else {
-    write_window(request, output);
+    constexpr std::size_t kUsualHeaderBytes = kChecksumBits / 8 + 4;
+    write_window(request, kUsualHeaderBytes + viewer_section.size() + direct_section.size(),
+                 output);
   }
   writer.write_bytes(viewer_section);
   writer.write_bytes(direct_section);

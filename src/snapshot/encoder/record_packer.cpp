@@ -210,7 +210,7 @@ void pack_batch(const RecordFormat& format, const RecordTable& table, const Reco
   BatchPacker packer(format, rows, pieces);
   for (std::size_t position = 0; position < format.values.size(); ++position) {
     const std::size_t index = format.get_coded_value(position);
-    packer.append_value(index, get_model(table, index));
+    packer.append_value(index, get_model(format, table, index));
   }
   packer.finish();
 }

@@ -178,6 +178,7 @@ class RangeReader {
   [[nodiscard]] bool is_ok() const { return !has_failed_ && byte_index_ <= input_.size(); }
   // True if every read succeeded and no byte is left.
   [[nodiscard]] bool is_complete() const { return is_ok() && byte_index_ + 1 >= input_.size(); }
+  [[nodiscard]] std::size_t get_byte_index() const { return byte_index_; }
   // The information that has been read.
   [[nodiscard]] double count_bits() const {
     return 8 * static_cast<double>(byte_index_) + 64 - std::log2(static_cast<double>(range_));

@@ -126,6 +126,23 @@ bool is_input_available(ModelInput input, const RecordFormat& format, std::size_
   return false;
 }
 
+const ValueModel& get_default_model(const RecordFormat& format, std::size_t value_index) {
+  static constexpr ValueModel kPlainModel{};
+  // By the index of the velocity, whose residual explains most of the position's.
+  static constexpr auto kPositionModels = [] {
+    std::array<ValueModel, kMaxValueCount> models{};
+    for (std::size_t index = 0; index < models.size(); ++index) {
+      models[index].regressor = {InputKind::kTravel, static_cast<std::uint8_t>(index)};
+      models[index].leaves[0].slope = 1 << kSlopeShift;
+    }
+    return models;
+  }();
+  const ValueFormat& value = format.values[value_index];
+  return !format.is_addition && value.has_role(ColumnRole::kPosition)
+             ? kPositionModels[value.velocity_index]
+             : kPlainModel;
+}
+
 void write_table(RangeWriter& writer, const RecordTable& table) {
   for (const ValueModel& model : table) {
     write_model(writer, model);

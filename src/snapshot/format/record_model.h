@@ -159,9 +159,12 @@ inline OrientedValue orient_value(bool has_raw_sign, std::int32_t regressor,
 // One model for each value of a format. An empty table stands for default models.
 using RecordTable = std::vector<ValueModel>;
 
-inline const ValueModel& get_model(const RecordTable& table, std::size_t value_index) {
-  static constexpr ValueModel kDefaultModel{};
-  return table.empty() ? kDefaultModel : table[value_index];
+[[nodiscard]] const ValueModel& get_default_model(const RecordFormat& format,
+                                                  std::size_t value_index);
+
+inline const ValueModel& get_model(const RecordFormat& format, const RecordTable& table,
+                                   std::size_t value_index) {
+  return table.empty() ? get_default_model(format, value_index) : table[value_index];
 }
 
 // Each type has a table for each of the first three classes, and two for each range of ages.

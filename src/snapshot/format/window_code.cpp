@@ -1,6 +1,7 @@
 #include "snapshot/format/window_code.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "tickwire/random.h"
 
@@ -13,16 +14,21 @@ constexpr std::size_t kMaxSegmentCount = 4096;
 constexpr std::size_t kMaxUnknownCount = 1 << 16;
 constexpr std::size_t kMaxEliminationSteps = 1 << 21;
 
-// In a block of at least this size, only bytes whose offsets are equal modulo kLaneCount are added.
-// That splits the receiver's equations into independent systems, which are far quicker to solve.
+// In a block of at least this size, only bytes whose offsets are equal modulo a power of 2 are
+// added. That splits the receiver's equations into independent systems, which are far quicker to
+// solve.
 constexpr std::size_t kMinLanedBlockSize = 64;
-constexpr std::size_t kLaneCount = 8;
+constexpr std::size_t kMinLaneCount = 8;
+constexpr std::size_t kMinRowCount = 24;  // Of each lane, if there are more than kMinLaneCount.
 
 // Calls `visit(older_offset, block_offset, size)` for each run of older bytes, the newest segment
 // first. Requires a block.
 template <class Visitor>
 void for_each_run(std::size_t older_size, std::size_t block_size, Tick tick, Visitor visit) {
-  const std::size_t lane_count = block_size >= kMinLanedBlockSize ? kLaneCount : 1;
+  const std::size_t lane_count =
+      block_size >= kMinLanedBlockSize
+          ? std::max(std::bit_floor(block_size / kMinRowCount), kMinLaneCount)
+          : 1;
   const std::size_t row_count = block_size / lane_count;
   const std::size_t period = row_count * lane_count;
   for (std::size_t end = older_size; end > 0;) {

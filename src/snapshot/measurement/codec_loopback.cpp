@@ -8,7 +8,7 @@ CodecLoopback::CodecLoopback(std::shared_ptr<const WorldLayout> layout,
                              std::shared_ptr<const RelevanceRule> rule)
     : history_(std::move(layout), std::move(rule)) {}
 
-void CodecLoopback::add_client(PlayerIndex viewer, Tick age, std::size_t depth) {
+void CodecLoopback::add_client(PlayerIndex viewer, Tick age, std::uint8_t depth) {
   check(age >= 1 && age <= kMaxBaselineAge, "the age must be from 1 to kMaxBaselineAge");
   // These clients ignore the decoder's acknowledgements, so it must retain every view of that age.
   auto decoder = std::make_unique<SnapshotDecoder>(history_.get_plan().layout, viewer, age + 1);
@@ -28,7 +28,7 @@ void CodecLoopback::encode_snapshots() {
     const bool has_baseline =
         tick >= *client.first_tick + client.age && history_.has_baseline(tick - client.age);
     client.baseline = has_baseline ? std::optional(tick - client.age) : std::nullopt;
-    requests_.push_back({client.viewer, client.baseline, client.baseline, client.depth});
+    requests_.push_back({client.viewer, client.baseline, client.baseline, {client.depth}});
   }
   payloads_.clear();
   encoder_.encode(requests_, payloads_);

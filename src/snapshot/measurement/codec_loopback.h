@@ -13,7 +13,7 @@ class CodecLoopback {
   struct Client {
     PlayerIndex viewer = 0;
     Tick age = 0;
-    std::size_t depth = 0;
+    std::uint8_t depth = 0;
     std::unique_ptr<SnapshotDecoder> decoder;
     std::optional<Tick> first_tick;
     // Of the newest snapshot. There is no baseline until the client holds a view of its age.
@@ -25,8 +25,8 @@ class CodecLoopback {
                 std::shared_ptr<const RelevanceRule> rule);
 
   // The client's baselines are always `age` ticks old. Requires `1 <= age <= kMaxBaselineAge`.
-  // SnapshotRequest describes `depth`.
-  void add_client(PlayerIndex viewer, Tick age, std::size_t depth = 0);
+  // Redundancy describes `depth`.
+  void add_client(PlayerIndex viewer, Tick age, std::uint8_t depth = 0);
   void remove_client(PlayerIndex viewer);
 
   void record(const World& world) { history_.record(world); }

@@ -10,7 +10,7 @@ namespace tickwire {
 class BurstLimit {
  public:
   struct Limits {
-    std::size_t min_shard_count = 0;  // These start a snapshot whatever the queue is.
+    std::size_t min_shard_count = 0;  // For these, which start a snapshot, kMaxQueue applies.
     Duration max_queue{};             // No further shard joins a longer modelled queue.
   };
   static constexpr Duration kMaxQueue = 45ms;

@@ -27,7 +27,7 @@ constexpr double kOverflowDecrease = 0.7;  // Per sample.
 // The share of the measured capacity at which the rate settles.
 constexpr double kCapacityShare = 0.95;
 // Snapshots use only this fraction of the capacity, because a queue is detected a round trip late.
-constexpr double kUsableShare = 0.9;
+constexpr double kUsableShare = 0.95;
 constexpr double kNearCapacityShare = 0.7;
 constexpr double kUnmeasuredCapacityGrowth = 0.002;  // Per sample.
 constexpr double kCapacityWeight = 1.0 / 8;
@@ -94,7 +94,7 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
     growth_ = kMinGrowth;
   }
   update_capacity(sample);
-  if (event_load_ == EventLoad::kTail && capacity_ < kInitialRate && is_near_capacity(sample)) {
+  if (event_load_ == EventLoad::kTail && capacity_ > 0 && capacity_ < kInitialRate) {
     // Pacing shards above the capacity would overflow a short queue. This applies only to slow
     // links: on a fast one the measured gaps are mostly jitter, and the cap would delay bursts of
     // events.
