@@ -27,7 +27,9 @@ constexpr double kOverflowDecrease = 0.7;  // Per sample.
 // The share of the measured capacity at which the rate settles.
 constexpr double kCapacityShare = 0.95;
 // Snapshots use only this fraction of the capacity, because a queue is detected a round trip late.
-constexpr double kUsableShare = 0.95;
+constexpr double kUsableShare = 0.9;
+// Below this capacity, unused bytes lengthen the tail of the view lag more than a short queue does.
+constexpr double kMaxThinCapacity = 65'000;
 constexpr double kNearCapacityShare = 0.7;
 constexpr double kUnmeasuredCapacityGrowth = 0.002;  // Per sample.
 constexpr double kCapacityWeight = 1.0 / 8;
@@ -130,7 +132,8 @@ void SendBudget::update_capacity(const LinkSample& sample) {
 
 void SendBudget::fill_state(LinkState& state, TimePoint now) const {
   state.rate = rate_;
-  state.usable_rate = capacity_ == 0 ? rate_ : std::min(rate_, capacity_ * kUsableShare);
+  const double usable_share = capacity_ < kMaxThinCapacity ? kCapacityShare : kUsableShare;
+  state.usable_rate = capacity_ == 0 ? rate_ : std::min(rate_, capacity_ * usable_share);
   state.mean_rate = mean_rate_;
   state.long_term_rate = long_term_rate_;
   state.has_queue = !has_credit(now);
