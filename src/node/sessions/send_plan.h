@@ -47,6 +47,7 @@ struct EventPlan {
 
 struct SendPlan {
   std::optional<SnapshotPlan> snapshot;
+  bool extends_stream = false;  // Without a snapshot: the encoder still writes the tick's chunk.
   EventPlan events;
   bool is_probe_due = false;  // Send a datagram even if it has no snapshot and no event.
   // The client's datagrams arrive, so a link status may confirm that.

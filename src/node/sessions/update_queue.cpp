@@ -48,6 +48,8 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
     if (entry.plan.snapshot) {
       requests_.push_back({player, entry.plan.snapshot->baseline, entry.plan.snapshot->acknowledged,
                            entry.plan.snapshot->redundancy});
+    } else if (entry.plan.extends_stream) {
+      requests_.push_back({.viewer = player, .has_payload = false});
     }
   }
   encoder_error_ = catch_game_exception([&] {

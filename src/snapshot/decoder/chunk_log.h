@@ -13,6 +13,7 @@ struct ChunkLog {
     std::size_t byte_end = 0;
     std::size_t addition_end = 0;
     std::size_t table_size = 0;  // The bytes of the tables in the chunk that ends here.
+    bool is_skipped = false;     // The tick had no snapshot.
   };
 
   explicit ChunkLog(const CodecPlan& plan)

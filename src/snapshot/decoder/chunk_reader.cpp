@@ -22,6 +22,7 @@ class ChunkReader {
     if (!read_header()) {
       return false;
     }
+    const bool is_skipped = reader_.read_flag(log_.model.is_skipped);
     const std::size_t table_start = reader_.get_byte_index();
     read_tables();
     const std::size_t table_size = reader_.get_byte_index() - table_start;
@@ -35,7 +36,7 @@ class ChunkReader {
     const ConstMaskSpan added = std::span(added_).first(plan_.block_count);
     for_each_bit(added, [&](std::size_t index) { read_addition(index); });
     std::ranges::transform(alive_, added, alive_.begin(), std::bit_or());
-    log_.boundaries.push_back({end_tick_, byte_end, log_.additions.size(), table_size});
+    log_.boundaries.push_back({end_tick_, byte_end, log_.additions.size(), table_size, is_skipped});
     return reader_.is_complete();
   }
 

@@ -192,7 +192,8 @@ struct SnapshotDecoder::State {
     }
     model_byte_count += log.count_table_bytes(parts->block.size());
     if (!parts->is_standalone) {
-      const std::size_t boundary_count = log.find_boundaries(views.get_ticks().back()).size();
+      const auto boundary_count = static_cast<std::size_t>(std::ranges::count(
+          log.find_boundaries(views.get_ticks().back()), false, &ChunkLog::Boundary::is_skipped));
       depth_estimator.record_snapshot(std::max<std::size_t>(boundary_count, 2) - 2);
       log.discard_before(
           std::max(views.get_ticks().front(), tick - std::min(tick, kMaxBaselineAge)));

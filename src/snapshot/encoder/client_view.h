@@ -46,6 +46,7 @@ struct ClientView {
   std::size_t request_index = 0;
   PlayerIndex viewer = 0;
   std::size_t age = 0;  // Of the baseline; 0 without one.
+  bool has_payload = true;
   ViewerStream* stream = nullptr;
   // The baseline is no boundary of the stream, so the payload has `standalone_chunk` instead.
   bool is_standalone = false;

@@ -49,6 +49,7 @@ struct Workspace {
       views[position] = {.request_index = index,
                          .viewer = request.viewer,
                          .age = age,
+                         .has_payload = request.has_payload,
                          .stream_chunk = {.kept = get_mask(3)},
                          .standalone_chunk = {.previous = get_mask(4)},
                          .visible = get_mask(0),
@@ -69,7 +70,10 @@ struct Workspace {
         records.encode_updates(age);
       }
       for (; view != views.end() && view->age == age; ++view) {
-        view->viewer_section = write_viewer_section(history, window, *view, lists.viewer_sections);
+        if (view->has_payload) {
+          view->viewer_section =
+              write_viewer_section(history, window, *view, lists.viewer_sections);
+        }
       }
     }
   }

@@ -18,6 +18,9 @@ struct SnapshotRequest {
   // encoder keeps the chunks for any baseline.
   std::optional<Tick> acknowledged;
   Redundancy redundancy;  // Applies only if `baseline` equals `acknowledged`.
+  // If false, the viewer's stream only gets the tick's chunk, and `baseline` must be empty. Chunks
+  // of single ticks take more time than one that spans the ticks, and fewer bytes.
+  bool has_payload = true;
   // Set by the encoder: the position of the payload in the output.
   std::size_t offset = 0;
   std::size_t size = 0;

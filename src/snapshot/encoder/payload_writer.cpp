@@ -60,6 +60,7 @@ class ChunkWriter {
     if (age != std::exchange(context_.model.age, age)) {
       writer_.write_number(age);
     }
+    writer_.write_flag(!request_.view.has_payload, context_.model.is_skipped);
   }
 
   // Writes the tables that the client lacks for this chunk, and for the direct section if it is
@@ -329,11 +330,12 @@ void extend_stream(const PayloadRequest& request, WriterScratch& scratch) {
   ViewerStream& stream = *view.stream;
   if (view.stream_chunk.age != 0) {
     stream.format_version = request.division.version;
-    stream.append_chunk(request.world.get_tick(),
-                        HWY_DYNAMIC_DISPATCH(write_chunk)(
-                            request, view.stream_chunk, stream.context, !view.is_standalone,
-                            reserve_section(request.plan, scratch.chunk)),
-                        view.stream_chunk.additions.select(request.lists.additions));
+    stream.append_chunk(
+        request.world.get_tick(),
+        HWY_DYNAMIC_DISPATCH(write_chunk)(request, view.stream_chunk, stream.context,
+                                          view.has_payload && !view.is_standalone,
+                                          reserve_section(request.plan, scratch.chunk)),
+        view.stream_chunk.additions.select(request.lists.additions));
   } else if (stream.get_boundaries().empty()) {
     stream.append_chunk(request.world.get_tick(), {}, {});
   }
@@ -385,7 +387,12 @@ void write_window(const PayloadRequest& request, std::size_t other_size, Bytes& 
 
 void write_payload(const PayloadRequest& request, WriterScratch& scratch, Bytes& output) {
   const ClientView& view = request.view;
-  extend_stream(request, scratch);
+  if (view.has_payload || view.stream_chunk.age != 0) {
+    extend_stream(request, scratch);
+  }
+  if (!view.has_payload) {
+    return;
+  }
   const ByteSpan viewer_section = view.viewer_section.select(request.lists.viewer_sections);
   const ByteSpan direct_section = HWY_DYNAMIC_DISPATCH(write_direct_section)(
       request, reserve_section(request.plan, scratch.direct_section));

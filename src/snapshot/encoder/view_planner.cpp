@@ -78,6 +78,16 @@ void ViewPlanner::select_objects(std::span<ClientView> views, RadiusSelector& se
 
 void ViewPlanner::plan_view(ClientView& view, const SnapshotRequest& request, ChangeWindow& window,
                             ViewLists& lists) {
+  if (!view.has_payload) {
+    const Tick tick = history_.get_newest_world().get_tick();
+    view.stream->discard_before(tick - std::min(tick, kMaxBaselineAge));
+    const std::span boundaries = view.stream->get_boundaries();
+    if (!boundaries.empty() && !boundaries.back().is_standalone &&
+        boundaries.back().tick + 1 == tick) {
+      plan_stream_chunk(view, window, lists);
+    }
+    return;
+  }
   trim_stream(view, request);
   plan_stream_chunk(view, window, lists);
   view.is_standalone = !request.baseline || view.stream_chunk.age == 0 ||

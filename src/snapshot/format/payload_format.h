@@ -75,13 +75,14 @@ struct ChunkModel {
 
   void reset(std::size_t type_count, std::size_t block_count) {
     age = 1;
-    is_age_changed = has_late_despawn = {};
+    is_age_changed = is_skipped = has_late_despawn = {};
     types.assign(type_count, {});
     updated.assign(block_count, 0);
   }
 
   std::uint32_t age = 1;  // Of the previous chunk.
   FlagModel is_age_changed;
+  FlagModel is_skipped;  // The tick had no snapshot.
   FlagModel has_late_despawn;
   std::vector<TypeModel> types;
   std::vector<std::uint64_t> updated;  // The objects that the previous chunk updated by one tick.
