@@ -15,6 +15,6 @@ Model-written, and not yet checked by a reviewer. The older property tests of th
 | `SnapshotPacingTest.LowRateLinkGetsChainedSnapshots…` | Ported | Its client asks for all chunks, so the link is again 80% of what snapshots with every change take. With a depth, at 80% of that lower demand, it gets 116 snapshots and not 150. |
 | `SnapshotPacingTest.ChainedSnapshotThatArrivesBeforeItsBaselineIsNotLost` | Ported | Four times the objects and a cap of 120 kbit/s instead of 160, so that snapshots are still chained. |
 | `SnapshotPacingTest.LargeWorldJoinsThroughLossAndASmallMtu` | Ported | The same world's first snapshot has 69,798 bytes, so the precondition is 65,000 instead of 70,000. |
-| `PathMtuTest.ShrinkingPathCostsOneRoundTripOfSnapshots`, `PathMtuKnownIssueTest.ViewStaysWithin100Milliseconds…` | Ported | Their client asks for all chunks, and 4,600 objects became 4,800 (with 4,600, 5,000, 5,300 or 5,600 the known issue does not show), so that the snapshots still exceed the smaller path. With a depth, the case of 19,000 objects missed 22 ticks against a limit of 17; that is not explained. |
+| `PathMtuTest.ShrinkingPathCostsOneRoundTripOfSnapshots`, `PathMtuKnownIssueTest.ViewStaysWithin100Milliseconds…` | Ported | 4,600 objects became 6,500, so that the snapshots are still one datagram that exceeds the smaller path. The client and the limits are unchanged. |
 | `SnapshotPacingTest.ParityIsSentOnlyWhereLossSplitsSnapshots` | Ported | Its client asks for all chunks, so that the three links get equal snapshots. |
 | All session tests | Changed | A snapshot that the decoder keeps for later ones does not count as undecodable, as in the client. |
