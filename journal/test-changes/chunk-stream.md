@@ -17,4 +17,5 @@ Model-written, and not yet checked by a reviewer. The older property tests of th
 | `SnapshotPacingTest.LargeWorldJoinsThroughLossAndASmallMtu` | Ported | The same world's first snapshot has 69,798 bytes, so the precondition is 65,000 instead of 70,000. |
 | `PathMtuTest.ShrinkingPathCostsOneRoundTripOfSnapshots`, `PathMtuKnownIssueTest.ViewStaysWithin100Milliseconds…` | Ported | 4,600 objects became 6,500, so that the snapshots are still one datagram that exceeds the smaller path. The client and the limits are unchanged. |
 | `SnapshotPacingTest.ParityIsSentOnlyWhereLossSplitsSnapshots` | Ported | Its client asks for all chunks, so that the three links get equal snapshots. |
+| `OverloadKnownIssueTest.FullClusterKeepsTheMinimumRateAfterAFault` | Still expected to fail, from another seed | None of its 100 seeds fails now. Seed 9082518 shows that the bug remains. |
 | All session tests | Changed | A snapshot that the decoder keeps for later ones does not count as undecodable, as in the client. |

@@ -125,7 +125,9 @@ TEST(StoreOutageTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage) {
 }
 
 TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterAFault) {
-  expect_known_scenario_failure(read_open_fault("sweep_9082363"), kLowRate);
+  Scenario scenario = read_open_fault("sweep_9082363");
+  scenario.seed = 9082518;  // About one seed in 150 fails.
+  expect_known_scenario_failure(scenario, kLowRate);
 }
 
 TEST(OverloadScenarioTest, FullClusterKeepsTheMinimumRateAfterADrain) {

@@ -136,7 +136,7 @@ Result<std::unique_ptr<ObjectStore>> ObjectStore::open(ObjectStoreOptions option
 std::string ObjectStore::get_url(const std::string& key) const {
   std::string url = options_.bucket_url + "/" + options_.key_prefix;
   for (const std::string& component : split_text(key, '/')) {
-    url += "/" + escape_url_component(component);
+    url.append("/").append(escape_url_component(component));
   }
   return url;
 }
