@@ -1,4 +1,4 @@
-// The `status`, `cordon` and `drain` commands.
+// The `status`, `cordon`, `uncordon` and `drain` commands.
 #include "cli/api_paging.h"
 #include "cli/commands.h"
 #include "cli/response_text.h"
@@ -49,14 +49,20 @@ Status print_fleet_status(ApiConnection& api, bool prints_json) {
   return {};
 }
 
+Status print_node(const HttpReply& reply, bool prints_json) {
+  const Result<Json> node = decode_json_reply(reply);
+  TICKWIRE_RETURN_IF_ERROR(node);
+  fmt::print("{}\n", prints_json ? format_json(*node, 2)
+                                 : fmt::format("{} is {}; free match slots: {}",
+                                               node->value("node", ""), node->value("state", ""),
+                                               node->value("free_match_slots", 0)));
+  return {};
+}
+
 void add_mode_command(CommandLine& command_line, const std::string& name,
                       const std::string& description) {
-  const auto request_mode = [name](ApiConnection& api, bool prints_json) -> Status {
-    const Result<Json> node = decode_json_reply(api.call_node("POST", "/v1/node/" + name));
-    TICKWIRE_RETURN_IF_ERROR(node);
-    fmt::print("{}\n", prints_json ? format_json(*node, 2)
-                                   : node->value("node", "") + " is " + node->value("state", ""));
-    return {};
+  const auto request_mode = [name](ApiConnection& api, bool prints_json) {
+    return print_node(api.call_node("POST", "/v1/node/" + name), prints_json);
   };
   add_api_command(command_line, command_line.get_root(), name, description, request_mode);
 }
@@ -66,7 +72,12 @@ void add_mode_command(CommandLine& command_line, const std::string& name,
 void add_fleet_commands(CommandLine& command_line) {
   const auto match_id = std::make_shared<std::optional<std::string>>();
   const auto incarnation = std::make_shared<std::optional<Incarnation>>();
-  const auto print_status = [match_id, incarnation](ApiConnection& api, bool prints_json) {
+  const auto shows_node = std::make_shared<bool>();
+  const auto print_status = [match_id, incarnation, shows_node](ApiConnection& api,
+                                                                bool prints_json) {
+    if (*shows_node) {
+      return print_node(api.call_node("GET", "/v1/node"), prints_json);
+    }
     return *match_id
                ? print_response(api.call(GetMatchRequest{**match_id, *incarnation}), prints_json)
                : print_fleet_status(api, prints_json);
@@ -74,9 +85,15 @@ void add_fleet_commands(CommandLine& command_line) {
   CLI::App& status = add_api_command(command_line, command_line.get_root(), "status",
                                      "Show the workers of the cluster, or one match", print_status);
   status.add_option("match_id", *match_id, "Show this match instead of the workers");
+  status
+      .add_flag("--node", *shows_node,
+                "Show the state and free match slots of the node at --api-url")
+      ->excludes("match_id");
   add_incarnation_option(status, *incarnation);
   add_mode_command(command_line, "cordon",
                    "Make the node at --api-url take no new matches, and exit after its last");
+  add_mode_command(command_line, "uncordon",
+                   "Make the cordoned node at --api-url take new matches again");
   add_mode_command(command_line, "drain",
                    "Make the node at --api-url move its matches to other nodes, and exit");
 }

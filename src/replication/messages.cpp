@@ -7,7 +7,6 @@
 namespace tickwire::replication {
 namespace {
 
-constexpr std::uint8_t kProtocolVersion = 7;
 // These bounds keep the arithmetic on received values from overflowing.
 constexpr std::uint64_t kMaxPosition = std::uint64_t{1} << 52;
 constexpr Duration kMaxMatchTime = std::chrono::years(10);

@@ -37,6 +37,64 @@ TEST_F(NodeStopTest, CordonedNodeWithIdleWorkersAnswersEveryRequest) {
   }
 }
 
+TEST_F(NodeStopTest, UncordonedNodeTakesMatchesOnItsIdleWorkersAndCanStopAgain) {
+  start_cluster({.node_count = 3,
+                 .threads_per_node = 2,
+                 .node_arguments = {"--drain-timeout-s=1", "--api-drain-delay-s=0"}});
+  create_match(0, "m");
+  ASSERT_THAT(run_api_command(0, {"cordon"}), exits_with(0, "cordoned; free match slots: 0"));
+  std::this_thread::sleep_for(2s);  // The idle worker stops within this time.
+  ASSERT_THAT(run_api_command(0, {"uncordon"}), exits_with(0));
+  ASSERT_THAT(run_api_command(0, {"uncordon"}), exits_with(0));
+  ASSERT_TRUE(cluster->wait_until_node_ready(0).is_ok());
+  call_api<AppliedTick>(0, EndMatchRequest{"m"});
+  std::this_thread::sleep_for(2s);  // A cordoned node would now exit.
+  EXPECT_THAT(run_api_command(0, {"status", "--node"}),
+              exits_with(0, "is ready; free match slots: 11"));
+  const WorkerPage page = call_api<WorkerPage>(1, ListWorkersRequest());
+  EXPECT_EQ(std::ranges::count_if(page.workers,
+                                  [](const WorkerStatus& worker) {
+                                    return worker.health && worker.health->stats.spare_capacity > 0;
+                                  }),
+            6);
+  EXPECT_EQ(create_match(1, "later").standbys.size(), 2U);
+
+  ASSERT_THAT(run_api_command(0, {"cordon"}), exits_with(0));
+  std::this_thread::sleep_for(2s);
+  ASSERT_TRUE(cluster->is_node_running(0));
+  call_api<AppliedTick>(1, EndMatchRequest{"later"});
+  call_api<MatchResult>(1, GetResultRequest{"later"});
+  ASSERT_TRUE(wait_until([&] { return !cluster->is_node_running(0); }));
+}
+
+TEST_F(NodeStopTest, DrainCannotBeUncordoned) {
+  start_cluster({.node_count = 2});
+  create_match(0, "m");
+  ASSERT_THAT(run_api_command(0, {"drain"}), exits_with(0));
+  EXPECT_THAT(run_api_command(0, {"uncordon"}), exits_with(1, "the node is draining"));
+}
+
+TEST_F(NodeStopTest, RollingRestartOntoAnotherBuildLetsTheOldMatchesFinish) {
+  start_cluster(
+      {.node_count = 3, .node_arguments = {"--drain-timeout-s=3", "--api-drain-delay-s=0"}});
+  create_match(0, "old");
+  const TestPlayer player(issue_token(0, "old", "p"));
+  for (std::size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(cluster->add_node(kNextTestServer).is_ok());
+    cluster->signal_node(index, SIGTERM);
+  }
+  ASSERT_TRUE(wait_for_log_text(2, "drain_extended"));
+  EXPECT_EQ(create_match(3, "new").standbys.size(), 2U);
+  ASSERT_TRUE(player.wait_for_progress());
+  call_api<AppliedTick>(3, EndMatchRequest{"old"});
+  EXPECT_EQ(player.wait_for_disconnect(), DisconnectReason::kMatchEnded);
+  for (std::size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(wait_until([&] { return !cluster->is_node_running(index); }));
+    EXPECT_EQ(cluster->get_node_exit_status(index), 0);
+  }
+  EXPECT_THAT(run_api_command(3, {"match", "result", "old"}), exits_with(0, "joins=1"));
+}
+
 TEST_F(NodeStopTest, DrainedNodeAnswersUntilALoadBalancerCanHaveRemovedIt) {
   start_cluster(
       {.node_count = 1, .node_arguments = {"--api-drain-delay-s=5", "--drain-timeout-s=2"}});

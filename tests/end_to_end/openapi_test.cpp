@@ -190,7 +190,7 @@ TEST_F(OpenApiTest, DescribesTheWholeLifeOfAMatchAndANode) {
       "acknowledgeResult", 200,
       {{"incarnation", result["incarnation"]}, {"result_revision", result["result_revision"]}});
   for (const char* operation_id :
-       {"getNode", "getHealth", "getReadiness", "getMetrics", "cordonNode"}) {
+       {"getNode", "getHealth", "getReadiness", "getMetrics", "cordonNode", "uncordonNode"}) {
     call_operation(operation_id, 200);
   }
   node_index = 1;

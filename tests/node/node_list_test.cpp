@@ -22,7 +22,9 @@ TEST(NodeRecordTest, DecodingIgnoresAppendedFields) {
 }
 
 TEST(NodeRecordTest, DecodingRejectsTruncationAnUnknownVersionAndNoWorkers) {
-  Bytes bytes = encode_node_record(make_node_record(0));
+  NodeRecord record = make_node_record(0);
+  record.versions = kImpliedProtocolVersions;  // The record then has no optional part.
+  Bytes bytes = encode_node_record(record);
   for (std::size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_FALSE(decode_node_record(ByteSpan(bytes).first(size)).is_ok()) << size;
   }
@@ -30,6 +32,19 @@ TEST(NodeRecordTest, DecodingRejectsTruncationAnUnknownVersionAndNoWorkers) {
   EXPECT_THAT(decode_node_record(bytes).get_status().get_message(),
               testing::HasSubstr("version 2"));
   EXPECT_FALSE(decode_node_record(encode_node_record(make_node_record(0, 0))).is_ok());
+}
+
+TEST(NodeListTest, NodeWithAnotherProtocolVersionHostsNoMatchOfTheSameBuild) {
+  std::vector records{make_node_record(0), make_node_record(1)};
+  EXPECT_FALSE(make_node_list(records).has_incompatible_node("test"));
+  EXPECT_TRUE(make_node_list(records).has_incompatible_node("other"));
+  ++records[1].versions.replication;
+  records[1] = *decode_node_record(encode_node_record(records[1]));
+  EXPECT_FALSE(records[1].can_host_build("test"));
+  EXPECT_TRUE(make_node_list(records).has_incompatible_node("test"));
+  EXPECT_EQ(make_node_list(records).get_build_counts("test").machine_count, 1U);
+  records[1].is_witness_only = true;
+  EXPECT_FALSE(make_node_list(records).has_incompatible_node("test"));
 }
 
 TEST(NodeListTest, CountsOmitInactiveNodesAndBuildCountsOmitWitnesses) {

@@ -14,8 +14,9 @@ class ControlPlane::Implementation final : private PeerReceiver {
   Implementation(WorkerOptions options, const std::vector<WorkerEndpoint>& workers,
                  const GameDefinition& game, ServiceIo& io, TimePoint now)
       : context(std::move(options), game, io, now), directory(context, workers) {
-    context.messages.subscribe<WorkerStopped>(
-        [this](const WorkerStopped&) { ++stopped_worker_count_; });
+    context.messages.subscribe<WorkerStopped>([this](const WorkerStopped& message) {
+      stopped_worker_count_ += message.uncordon_count == uncordon_count_ ? 1 : 0;
+    });
   }
 
   // Runs `function` as one call from the driver at `now`.
@@ -41,6 +42,21 @@ class ControlPlane::Implementation final : private PeerReceiver {
       outbox.start_drain();
       stop_when_empty();
     }
+  }
+
+  bool end_cordon() {
+    if (is_draining_ || is_deregistering_) {
+      return false;
+    }
+    ++uncordon_count_;
+    stopped_worker_count_ = 0;
+    has_started_stopping_ = false;
+    directory.set_state(MembershipState::kActive);
+    return true;
+  }
+
+  [[nodiscard]] bool is_upgrading() const {
+    return is_draining_ && context.nodes->has_incompatible_node(context.game.build);
   }
 
   [[nodiscard]] bool is_empty() const {
@@ -77,7 +93,11 @@ class ControlPlane::Implementation final : private PeerReceiver {
       is_deregistering_ = true;
       directory.deregister([this] { is_stopped = true; });
     } else {
-      context.scheduler.run_after(kStopCheckInterval, [this] { stop_when_empty(); });
+      context.scheduler.run_after(kStopCheckInterval, [this, count = uncordon_count_] {
+        if (count == uncordon_count_) {
+          stop_when_empty();
+        }
+      });
     }
   }
 
@@ -100,6 +120,7 @@ class ControlPlane::Implementation final : private PeerReceiver {
   void handle_peer_gone(const Peer& peer) override { context.rpc.handle_peer_gone(peer); }
 
   std::size_t stopped_worker_count_ = 0;
+  std::size_t uncordon_count_ = 0;
   bool has_started_stopping_ = false;
   bool is_draining_ = false;
   bool is_deregistering_ = false;
@@ -167,6 +188,12 @@ void ControlPlane::start_cordon(TimePoint now) {
                             [&] { implementation_->start_stopping(MembershipState::kCordoned); });
 }
 
+bool ControlPlane::end_cordon(TimePoint now) {
+  bool has_ended = false;
+  implementation_->run_call(now, [&] { has_ended = implementation_->end_cordon(); });
+  return has_ended;
+}
+
 void ControlPlane::start_drain(TimePoint now) {
   implementation_->run_call(now,
                             [&] { implementation_->start_stopping(MembershipState::kDraining); });
@@ -184,7 +211,8 @@ ControlPlaneStats ControlPlane::get_stats() const {
           .pending_upload_count = outbox.get_pending_count(),
           .last_upload_time = outbox.get_last_upload_time(),
           .has_unreadable_data = outbox.has_unreadable_data(),
-          .is_empty = implementation_->is_empty()};
+          .is_empty = implementation_->is_empty(),
+          .is_upgrading = implementation_->is_upgrading()};
 }
 
 }  // namespace tickwire

@@ -18,6 +18,8 @@ struct ControlPlaneStats {
   TimePoint last_upload_time = TimePoint::min();
   bool has_unreadable_data = false;
   bool is_empty = false;  // A drain or cordon waits for nothing but requests.
+  // The node is draining, and the cluster has nodes of another build or protocol version.
+  bool is_upgrading = false;
 };
 
 // Performs no I/O and reads no clock. `now` must not decrease between calls. Not thread-safe.
@@ -51,6 +53,8 @@ class ControlPlane {
   // The driver makes each of these three calls on every worker too.
   void set_keyring(std::shared_ptr<const Keyring> keyring, TimePoint now);
   void start_cordon(TimePoint now);
+  // Returns false, and changes nothing, during a drain or once the node has begun to exit.
+  bool end_cordon(TimePoint now);
   void start_drain(TimePoint now);
   // A drain or cordon answers requests until `time` at least.
   void set_min_stop_time(TimePoint time);

@@ -70,7 +70,7 @@ class NodeDirectory::Implementation {
   }
 
   void set_state(MembershipState state) {
-    state_ = std::max(state_, state);
+    state_ = state_ == MembershipState::kCordoned ? state : std::max(state_, state);
     if (change_own_state(has_key_mismatch_ ? MembershipState::kDeregistered : state_)) {
       send_own_record();
     }

@@ -18,7 +18,7 @@ class NodeDirectory {
   void handle_forged_datagram(const Address& source, ByteSpan datagram);
   // Call after the link has got the new keyring.
   void handle_keyring_change();
-  // Ignores a change to an earlier state, such as from kDraining to kCordoned.
+  // Ignores a change from kDraining or kDeregistered to an earlier state.
   void set_state(MembershipState state);
   // Makes one attempt to remove the node from the store's list, and then calls `callback`.
   void deregister(std::function<void()> callback);

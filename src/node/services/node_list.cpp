@@ -5,6 +5,8 @@
 
 #include "common/entropy.h"
 #include "common/error.h"
+#include "replication/messages.h"
+#include "transport/peer/peer_datagram.h"
 
 namespace tickwire {
 namespace {
@@ -31,6 +33,10 @@ std::string_view get_node_name(const std::shared_ptr<const NodeRecord>& node) {
 
 }  // namespace
 
+ProtocolVersions get_own_protocol_versions() {
+  return {kPeerFormatVersion, replication::kProtocolVersion};
+}
+
 bool NodeRecord::has_worker(WorkerId id) const {
   return control_plane.id == id || std::ranges::any_of(workers, [&](const WorkerRecord& worker) {
            return worker.endpoint.id == id;
@@ -41,6 +47,9 @@ Bytes encode_node_record(const NodeRecord& record) {
   Bytes bytes;
   ByteWriter writer(bytes);
   write_values(writer, kRecordFormatVersion, record);
+  if (record.versions != kImpliedProtocolVersions) {
+    write_values(writer, record.versions);
+  }
   return bytes;
 }
 
@@ -56,6 +65,10 @@ Result<NodeRecord> decode_node_record(ByteSpan bytes) {
   read_values(reader, record);
   if (!reader.is_ok() || record.workers.empty()) {
     return Status(StatusCode::kDataLoss, "the node record is truncated, or has no worker");
+  }
+  read_values(reader, record.versions);
+  if (!reader.is_ok()) {
+    record.versions = kImpliedProtocolVersions;
   }
   return record;
 }
@@ -97,6 +110,12 @@ std::vector<const NodeRecord*> NodeList::shuffle_nodes(std::uint64_t seed) const
 NodeList::DomainCounts NodeList::get_build_counts(std::string_view build) const {
   const auto entry = build_counts_.find(build);
   return entry != build_counts_.end() ? entry->second : DomainCounts{};
+}
+
+bool NodeList::has_incompatible_node(std::string_view build) const {
+  return std::ranges::any_of(nodes_, [&](const auto& node) {
+    return !node->is_witness_only && !node->can_host_build(build);
+  });
 }
 
 std::vector<std::string> NodeList::list_builds() const {

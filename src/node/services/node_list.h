@@ -33,6 +33,18 @@ enum class MembershipState : std::uint8_t {
   kDeregistered,  // The node has stopped, or has other cluster keys. Never in a NodeList.
 };
 
+// The versions that the replicas of a match must share.
+struct ProtocolVersions {
+  std::uint8_t peer_datagram = 0;
+  std::uint8_t replication = 0;
+  TICKWIRE_FIELDS(peer_datagram, replication)
+  bool operator==(const ProtocolVersions&) const = default;
+};
+
+// Those of a node record that states none.
+inline constexpr ProtocolVersions kImpliedProtocolVersions{2, 6};
+[[nodiscard]] ProtocolVersions get_own_protocol_versions();
+
 // One run of a node.
 struct NodeRecord {
   WorkerEndpoint control_plane;  // Its id identifies the run.
@@ -41,13 +53,15 @@ struct NodeRecord {
   std::vector<WorkerRecord> workers;  // By index. Never empty.
   bool is_witness_only = false;
   MembershipState state = MembershipState::kActive;
+  ProtocolVersions versions = get_own_protocol_versions();  // Follows the other fields.
 
   [[nodiscard]] const std::string& get_name() const { return control_plane.node; }
   [[nodiscard]] const std::string& get_machine() const { return control_plane.machine; }
   [[nodiscard]] const std::string& get_zone() const { return control_plane.zone; }
   [[nodiscard]] bool is_active() const { return state == MembershipState::kActive; }
+  // False for a node that cannot replicate with this program.
   [[nodiscard]] bool can_host_build(std::string_view match_build) const {
-    return !is_witness_only && build == match_build;
+    return !is_witness_only && build == match_build && versions == get_own_protocol_versions();
   }
   // `id` may also be that of the control plane.
   [[nodiscard]] bool has_worker(WorkerId id) const;
@@ -89,6 +103,8 @@ class NodeList {
   [[nodiscard]] const DomainCounts& get_voter_counts() const { return voter_counts_; }
   // Over the active nodes that can host `build`.
   [[nodiscard]] DomainCounts get_build_counts(std::string_view build) const;
+  // True if a node hosts matches, but cannot host those of this program with `build`.
+  [[nodiscard]] bool has_incompatible_node(std::string_view build) const;
   // Returns the builds that any node can host, sorted.
   [[nodiscard]] std::vector<std::string> list_builds() const;
 

@@ -16,7 +16,8 @@ struct WorkerStats {
   double load = 0;                            // The measured busy share of the worker's time.
   double spare_capacity = 0;                  // The share that is left for new matches.
   int snapshot_rate_limit = 0;
-  // These three are not sent to other workers.
+  // These four are not sent to other workers.
+  std::size_t cpu_slot_count = 0;         // The full matches that fit `spare_capacity`.
   std::size_t unstarted_match_count = 0;  // Created here, and waiting only for the time of tick 1.
   Duration peer_latency{};
   bool is_slow = false;  // Now or recently.

@@ -49,7 +49,8 @@ CapacityController::CapacityController(WorkerContext& context, const HostedMatch
       costs_(context.get_now()),
       plan_(plan_capacity(input_)),
       prober_(context, matches, costs_),
-      balancer_(context, matches, costs_, plan_) {}
+      balancer_(context, matches, costs_, plan_),
+      match_demand_(get_primary_demand(MatchSpec())) {}
 
 void CapacityController::update() {
   const TimePoint now = context_.get_now();
@@ -174,6 +175,15 @@ double CapacityController::project_load(const ReplicaDescription& replica) const
   return input_.recent_costs.project_load(get_demand(replica), kMaxSnapshotRateLimit);
 }
 
+std::size_t CapacityController::count_cpu_slots() const {
+  constexpr double kMinMatchLoad = 1e-4;
+  if (!is_accepting_ || context_.options.is_witness_only) {
+    return 0;
+  }
+  const double load = input_.steady_costs.project_load(match_demand_, kMaxSnapshotRateLimit);
+  return static_cast<std::size_t>(plan_.spare_capacity / std::max(load, kMinMatchLoad));
+}
+
 bool CapacityController::has_admitted_seats() const {
   return input_.admitted.hosted.count_session_ticks() > 0;
 }
@@ -229,6 +239,7 @@ bool CapacityController::admit_replica(const ReplicaDescription& replica) {
   }
   if (replica.is_primary) {
     discard_costs_of_other_settings(replica.spec);
+    match_demand_ = get_primary_demand(replica.spec);
   }
   return true;
 }

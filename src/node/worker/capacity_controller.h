@@ -25,6 +25,8 @@ class CapacityController {
   // Returns the load that `replica` would add at the full rate.
   [[nodiscard]] double project_load(const ReplicaDescription& replica) const;
   [[nodiscard]] bool has_capacity(const ReplicaDescription& replica) const;
+  // Returns how many more full matches like the last primary fit at the full rate.
+  [[nodiscard]] std::size_t count_cpu_slots() const;
   // After either returns false, the snapshot rate is at its minimum.
   bool admit_replica(const ReplicaDescription& replica);
   bool admit_join(bool is_spectator);
@@ -68,6 +70,7 @@ class CapacityController {
   LoadBalancer balancer_;
   bool is_accepting_ = true;
   std::deque<Bytes> recent_settings_;  // Of the last primaries that were admitted.
+  Demand match_demand_;  // Of the last primary that was admitted, or of a default match.
   TimePoint earliest_raise_time_ = TimePoint::min();
   TimePoint backlog_start_time_ = kNever;           // Every tick since then has started late.
   TimePoint creation_end_time_ = TimePoint::min();  // Of the one-time work of all creations.

@@ -432,6 +432,7 @@ WorkerStats MatchTable::get_stats() const {
       .load = capacity_.get_cost_model().get_measured_load(),
       .spare_capacity = policy_ == HostingPolicy::kAll ? capacity_.get_plan().spare_capacity : 0,
       .snapshot_rate_limit = capacity_.get_plan().load_rate_limit,
+      .cpu_slot_count = capacity_.count_cpu_slots(),
       .peer_latency = capacity_.get_prober().get_mean_latency(),
       .is_slow = context_.peer_delay.was_slow_recently(context_.get_now()),
       .network_queue_count = context_.peer_delay.get_queue_count(),

@@ -93,14 +93,27 @@ class Worker::Implementation final : private PeerReceiver {
     }
   }
 
+  void end_cordon() {
+    ++uncordon_count_;
+    is_cordoned = false;
+    is_stopped = false;
+    voters.set_draining(false);
+    update_hosting_policy();
+  }
+
   void stop_when_empty() {
     voters.set_draining(is_draining || matches.get_matches().empty());
     if (matches.is_empty_past_referral_period() && voters.is_drained() && outbox.is_idle()) {
       is_stopped = true;
       update_hosting_policy();
-      context.messages.send_to_control_plane(WorkerStopped{context.options.worker_index});
+      context.messages.send_to_control_plane(
+          WorkerStopped{context.options.worker_index, uncordon_count_});
     } else {
-      context.scheduler.run_after(kStopCheckInterval, [this] { stop_when_empty(); });
+      context.scheduler.run_after(kStopCheckInterval, [this, count = uncordon_count_] {
+        if (count == uncordon_count_) {
+          stop_when_empty();
+        }
+      });
     }
   }
 
@@ -188,6 +201,7 @@ class Worker::Implementation final : private PeerReceiver {
     return true;
   }
 
+  std::size_t uncordon_count_ = 0;
   bool was_last_task_timer_ = false;
   std::uint64_t last_lookup_id_ = 0;
   std::map<std::uint64_t, LocationCallback> location_callbacks_;
@@ -288,6 +302,10 @@ void Worker::set_keyring(std::shared_ptr<const Keyring> keyring, TimePoint /*now
 void Worker::start_cordon(TimePoint now) {
   implementation_->run_call(now,
                             [&] { implementation_->start_stopping(implementation_->is_cordoned); });
+}
+
+void Worker::end_cordon(TimePoint now) {
+  implementation_->run_call(now, [&] { implementation_->end_cordon(); });
 }
 
 void Worker::start_drain(TimePoint now) {

@@ -53,6 +53,8 @@ class Worker {
   void set_keyring(std::shared_ptr<const Keyring> keyring, TimePoint now);
   // Takes no new matches, and stops when the last has ended.
   void start_cordon(TimePoint now);
+  // Call it after each successful ControlPlane::end_cordon, and before any later cordon or drain.
+  void end_cordon(TimePoint now);
   // Moves every replica to other nodes, and then stops.
   void start_drain(TimePoint now);
   // True once a drain or cordon has left this worker without replicas and voters. It accepts no

@@ -23,6 +23,12 @@ struct UdpListenerConfig {
   std::vector<Address> advertised_addresses;
 };
 
+// In bits per second.
+struct NetworkCapacity {
+  std::uint64_t link_rate = 0;   // The node's share of its machine's outgoing link.
+  std::uint64_t match_rate = 0;  // What a full match sends, with its replication.
+};
+
 struct NodeConfig {
   std::string name;
   std::string machine;
@@ -34,6 +40,7 @@ struct NodeConfig {
   bool is_witness_only = false;
   Duration failure_timeout{};
   Duration drain_timeout{};
+  Duration upgrade_timeout{};
   Duration outbox_retention{};
   Duration game_tick_timeout{};
   std::uint64_t game_memory_limit_bytes = 0;
@@ -49,6 +56,7 @@ struct NodeConfig {
   std::string api_key_file;
   Duration api_drain_delay{};
   bool allows_plaintext_api = false;
+  NetworkCapacity network;
   StoreOptions store;
   JournalOptions journal;
   ObjectStoreOptions replay;

@@ -178,6 +178,15 @@ void NodeMetrics::record_api_request(const std::string& route, int status_code, 
 
 void NodeMetrics::record_health(const Health& health) {
   set_value(get_gauge("tickwire_ready", "1 while the node takes new matches"), health.is_ready);
+  set_value(
+      get_gauge("tickwire_free_match_slots", "Further full matches that the node has room for"),
+      health.slots.get_free_count());
+  for (const auto& [resource, count] : {std::pair("cpu", health.slots.cpu_count),
+                                        std::pair("network", health.slots.network_count)}) {
+    set_value(get_gauge("tickwire_resource_match_slots", "The same if only one resource counted",
+                        {{"resource", resource}}),
+              count);
+  }
   set_value(get_gauge("tickwire_journal_healthy",
                       "0 while journal writes fail or hang, or the disk is short of space"),
             health.is_journal_healthy);

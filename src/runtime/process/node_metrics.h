@@ -7,7 +7,7 @@
 #include "node/control_plane/control_plane.h"
 #include "runtime/disk/journal_thread.h"
 #include "runtime/network/websocket_gateway.h"
-#include "runtime/process/worker_report.h"
+#include "runtime/process/match_slots.h"
 #include "runtime/replays/replay_uploader.h"
 #include "runtime/system/system.h"
 
@@ -28,6 +28,7 @@ class NodeMetrics {
     bool is_ready = false;
     bool is_journal_healthy = false;
     ControlPlaneStats control_plane;
+    MatchSlots slots;
     WebSocketStats websocket{};
   };
   void record_health(const Health& health);

@@ -45,7 +45,8 @@ LogLevel get_log_level(NodeEventKind kind) {
 NodeMonitor::NodeMonitor(const NodeConfig& config, const GameDefinition& game)
     : logger_(config.name),
       metrics_(game.name, game.build),
-      latest_reports_(config.thread_count, {.time = read_monotonic_clock()}) {}
+      latest_reports_(config.thread_count, {.time = read_monotonic_clock()}),
+      slot_meter_(config.network, config.thread_count) {}
 
 Status NodeMonitor::open_report_file(const std::string& path) {
   report_file_ =
@@ -74,6 +75,7 @@ std::vector<NodeEvent> NodeMonitor::handle_worker_reports(std::size_t worker_ind
     }
     metrics_.record_worker_report(worker_index, report);
     const std::scoped_lock lock(mutex_);
+    slot_meter_.record_report(worker_index, report);
     latest_reports_.at(worker_index) = std::move(report);
   }
   return events;
@@ -189,6 +191,11 @@ bool NodeMonitor::detect_stall(TimePoint now) {
     logger_.log(LogLevel::kError, "worker_stalled", {{"detail", status.get_message()}});
   }
   return !stall_error_.is_ok();
+}
+
+MatchSlots NodeMonitor::count_match_slots() const {
+  const std::scoped_lock lock(mutex_);
+  return slot_meter_.count_slots();
 }
 
 std::vector<WorkerReport> NodeMonitor::get_latest_reports() const {

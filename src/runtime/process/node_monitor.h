@@ -1,7 +1,7 @@
 // Turns what the threads of a node observe into its log, its metrics and its report file.
 #pragma once
 
-#include "runtime/process/node_config.h"
+#include "runtime/process/match_slots.h"
 #include "runtime/process/node_metrics.h"
 #include "runtime/system/logger.h"
 
@@ -30,6 +30,8 @@ class NodeMonitor {
 
   // Thread-safe.
   [[nodiscard]] std::vector<WorkerReport> get_latest_reports() const;
+  // Thread-safe.
+  [[nodiscard]] MatchSlots count_match_slots() const;
   // Thread-safe. True if the worker has not reported for 1 s.
   [[nodiscard]] bool is_worker_silent(std::size_t worker_index, TimePoint now) const;
   // Fails if a worker has not reported for 5 s, as when the game is in an endless loop.
@@ -53,6 +55,7 @@ class NodeMonitor {
   Status stall_error_;
   mutable std::mutex mutex_;
   std::vector<WorkerReport> latest_reports_;
+  MatchSlotMeter slot_meter_;
   Status store_status_;
   Status journal_health_;
   TimePoint journal_commit_time_ = read_monotonic_clock();

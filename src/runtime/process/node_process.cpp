@@ -1,12 +1,14 @@
 #include "runtime/process/node_process.h"
 
 #include <algorithm>
+#include <future>
 
 #include "node/control_plane/drain_status.h"
 #include "runtime/disk/disk_file_system.h"
 #include "runtime/http/api_fields.h"
 #include "runtime/http/api_router.h"
 #include "runtime/process/api_server_options.h"
+#include "runtime/process/drain_timer.h"
 #include "runtime/process/node_monitor.h"
 #include "runtime/process/node_threads.h"
 #include "runtime/process/reload_outcome.h"
@@ -23,8 +25,7 @@ constexpr std::chrono::seconds kStalledShutdownTimeout = 1s;  // For the log's l
 constexpr std::chrono::seconds kLogFlushTimeout = 3s;
 constexpr Duration kBackgroundTaskExitTimeout = 500ms;
 constexpr Duration kReplayPollInterval = 50ms;
-
-enum class NodeMode : std::uint8_t { kServing, kCordoned, kDraining };
+constexpr Duration kUncordonTimeout = 1s;
 
 struct NodeState {
   std::string name;
@@ -78,6 +79,7 @@ class NodeProcess {
 
   void submit_control_request(ControlRequest request, HttpResponder responder);
   void change_mode(NodeMode mode);
+  Status uncordon_node();
   Status reload_secrets();
   void collect_output();
   [[nodiscard]] ControlState get_control_state() const {
@@ -87,6 +89,9 @@ class NodeProcess {
   // Ignores whether the workers have started, so their threads may call it.
   [[nodiscard]] NodeState get_process_state() const;
   [[nodiscard]] NodeState get_state() const;
+  [[nodiscard]] MatchSlots count_match_slots() const {
+    return get_state().unready_reason.empty() ? monitor_.count_match_slots() : MatchSlots();
+  }
   [[nodiscard]] Json describe_node() const;
 
   // First, so that no signal ends the process while it starts.
@@ -98,10 +103,11 @@ class NodeProcess {
   NodeMonitor monitor_;
   WakeupEvent wakeup_;
   Mailbox<std::function<void()>> tasks_;
+  std::mutex mode_mutex_;  // Makes all threads see the changes of `mode_` in one order.
   std::atomic<NodeMode> mode_ = NodeMode::kServing;
   // Until then, a load balancer that has seen /readyz succeed may still send requests.
   std::atomic<TimePoint> min_stop_time_ = TimePoint();
-  TimePoint drain_deadline_ = kNever;
+  DrainTimer drain_timer_{config_.drain_timeout, config_.upgrade_timeout};
   bool is_interrupted_ = false;  // By SIGINT.
 
   std::unique_ptr<JournalGuard> journal_guard_;
@@ -285,6 +291,7 @@ void NodeProcess::add_node_routes() {
         {.is_ready = get_state().unready_reason.empty(),
          .is_journal_healthy = monitor_.check_journal_health(read_monotonic_clock()).is_ok(),
          .control_plane = get_control_state().stats,
+         .slots = count_match_slots(),
          .websocket = threads_.get_websocket_stats()});
     return HttpResponse{.headers = {{"Content-Type", "text/plain; version=0.0.4"}},
                         .body = monitor_.get_metrics().format_text()};
@@ -298,6 +305,10 @@ void NodeProcess::add_node_routes() {
       return make_json_response(describe_node());
     });
   }
+  router_->add_route("POST", "/v1/node/uncordon", ApiRole::kAdmin, [this] {
+    const Status status = uncordon_node();
+    return status.is_ok() ? make_json_response(describe_node()) : make_error_response(status);
+  });
 }
 
 void NodeProcess::submit_control_request(ControlRequest request, HttpResponder responder) {
@@ -316,12 +327,11 @@ void NodeProcess::submit_control_request(ControlRequest request, HttpResponder r
 
 // A drain overrides a cordon, and nothing overrides a drain. Thread-safe.
 void NodeProcess::change_mode(NodeMode mode) {
-  NodeMode previous = mode_;
-  do {
-    if (previous >= mode) {
-      return;
-    }
-  } while (!mode_.compare_exchange_weak(previous, mode));
+  const std::scoped_lock lock(mode_mutex_);
+  if (mode_ >= mode) {
+    return;
+  }
+  mode_ = mode;
   const bool is_drain = mode == NodeMode::kDraining;
   monitor_.get_logger().log(LogLevel::kInfo, is_drain ? "drain_started" : "cordon_started");
   threads_.find_control_thread()->post_task(
@@ -332,6 +342,30 @@ void NodeProcess::change_mode(NodeMode mode) {
     is_drain ? service.start_drain(now) : service.start_cordon(now);
   });
   wakeup_.notify();
+}
+
+// The control plane decides, because only it knows whether the node has begun to exit.
+Status NodeProcess::uncordon_node() {
+  const auto promise = std::make_shared<std::promise<bool>>();
+  std::future<bool> is_serving = promise->get_future();
+  threads_.find_control_thread()->post_task(
+      [this, promise](ControlPlane& control_plane, TimePoint now) {
+        const std::scoped_lock lock(mode_mutex_);
+        if (mode_ == NodeMode::kCordoned && control_plane.end_cordon(now)) {
+          mode_ = NodeMode::kServing;
+          monitor_.get_logger().log(LogLevel::kInfo, "cordon_ended");
+          for (const auto& worker : threads_.get_workers()) {
+            worker->post_task([](Worker& service, TimePoint time) { service.end_cordon(time); });
+          }
+        }
+        promise->set_value(mode_ == NodeMode::kServing);
+      });
+  if (is_serving.wait_for(kUncordonTimeout) != std::future_status::ready) {
+    return {StatusCode::kUnavailable, "the node's control plane has not answered"};
+  }
+  return is_serving.get() ? Status()
+                          : Status(StatusCode::kFailedPrecondition,
+                                   "the node is draining or exiting; start it again afterwards");
 }
 
 // Changes nothing after an error.
@@ -350,6 +384,7 @@ Status NodeProcess::reload_secrets() {
 
 Status NodeProcess::supervise() {
   const Logger& logger = monitor_.get_logger();
+  bool has_logged_extension = false;
   while (!get_control_state().is_stopped) {
     const std::optional<int> signal_number =
         signals_.wait_for_signal(kWorkerReportInterval, &wakeup_);
@@ -380,13 +415,17 @@ Status NodeProcess::supervise() {
         break;
       }
     }
-    // A cordoned node whose matches are over has the same time for its uploads.
-    if (mode_ == NodeMode::kDraining ||
-        std::ranges::all_of(threads_.get_workers(), &WorkerThread::is_drained)) {
-      drain_deadline_ = std::min(drain_deadline_, now + config_.drain_timeout);
-    }
     const ControlPlaneStats stats = get_control_state().stats;
-    if (has_drain_timed_out(stats, drain_deadline_, now)) {
+    drain_timer_.update(mode_,
+                        !std::ranges::all_of(threads_.get_workers(), &WorkerThread::is_drained),
+                        stats.is_upgrading && !has_stalled(), now);
+    if (drain_timer_.is_extended(now) && !std::exchange(has_logged_extension, true)) {
+      logger.log(LogLevel::kWarning, "drain_extended",
+                 {{"detail",
+                   "no node has taken the remaining matches, and some have another build or "
+                   "version; waiting up to upgrade_timeout_s for the matches to end"}});
+    }
+    if (has_drain_timed_out(stats, drain_timer_.get_deadline(), now)) {
       if (const Status status = check_uploads(stats); !status.is_ok()) {
         logger.log(LogLevel::kError, "archive_error", {{"detail", status.get_message()}});
       }
@@ -409,7 +448,8 @@ Status NodeProcess::finish_replay_uploads() {
   }
   replay_uploader_->request_flush("");
   const TimePoint start_time = read_monotonic_clock();
-  const TimePoint deadline = std::min(drain_deadline_, start_time + config_.drain_timeout);
+  const TimePoint deadline =
+      std::min(drain_timer_.get_deadline(), start_time + config_.drain_timeout);
   while (!replay_uploader_->is_flushed()) {
     const TimePoint progress_time = std::max(start_time, replay_uploader_->get_progress_time());
     if (signals_.wait_for_signal(kReplayPollInterval, &wakeup_) == SIGINT ||
@@ -486,6 +526,7 @@ Json NodeProcess::describe_node() const {
     workers.push_back(JsonMapper::write(
         WorkerStatus{threads_.get_worker_endpoints()[index], game_.build, health}));
   }
+  const MatchSlots slots = count_match_slots();
   const std::scoped_lock lock(keyring_mutex_);
   return {{"node", config_.name},
           {"state", get_state().name},
@@ -495,6 +536,7 @@ Json NodeProcess::describe_node() const {
           {"api_address", to_string(server_->get_address())},
           {"key_ids", keyring_->get_key_ids()},
           {"current_key_id", keyring_->get_current_id()},
+          {"free_match_slots", slots.get_free_count()},
           {"workers", std::move(workers)}};
 }
 

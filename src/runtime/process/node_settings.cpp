@@ -139,6 +139,18 @@ std::vector<NodeSetting> make_general_settings() {
       make_setting("drain_timeout_s", "30",
                    "A drain ends by then, unless an upload to the store progresses",
                    make_integer_parser(1, 86400, Duration(1s)), &NodeConfig::drain_timeout),
+      make_setting("upgrade_timeout_s", "3600",
+                   "While nodes of another build or version run, a drain waits this long for the "
+                   "end of matches that it cannot move",
+                   make_integer_parser(0, 7 * 86400, Duration(1s)), &NodeConfig::upgrade_timeout),
+      make_setting("network.link_mbit_s", "1000",
+                   "This node's outgoing bandwidth, for the metric of free match slots",
+                   make_integer_parser(1, 10'000'000, std::uint64_t{1'000'000}),
+                   &NodeConfig::network, &NetworkCapacity::link_rate),
+      make_setting("network.match_kbit_s", "45000",
+                   "What one full match sends, for the same metric",
+                   make_integer_parser(1, 10'000'000, std::uint64_t{1000}), &NodeConfig::network,
+                   &NetworkCapacity::match_rate),
       make_setting(
           "game.tick_timeout_ms", "1000",
           "A longer tick counts as a crash of the game; 0 sets no limit, as for a debugger",

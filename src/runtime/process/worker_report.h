@@ -30,8 +30,8 @@ struct WorkerReport {
 
   TICKWIRE_FIELDS(worker_id, is_control_plane, time, events, tick_start_delays,
                   tick_replication_delays, tick_release_delays, stats, stats.peer_latency,
-                  stats.is_slow, stats.network_queue_count, client_traffic, peer_traffic, busy_time,
-                  wakeup_count)
+                  stats.is_slow, stats.cpu_slot_count, stats.network_queue_count, client_traffic,
+                  peer_traffic, busy_time, wakeup_count)
 };
 
 }  // namespace tickwire
