@@ -131,6 +131,14 @@ test_deb() {
   dpkg-deb --extract package/tickwire-viewer_*.deb root
   run_quietly root/usr/bin/tickwire play --help
   diff -r "$source_directory/deploy" root/usr/share/tickwire/deploy
+  # The image of deploy/Dockerfile has the listed packages, and those of Debian's base system.
+  local library
+  for library in $(objdump -p root/usr/bin/tickwire | awk '$1 == "NEEDED" {print $2}'); do
+    dpkg-query --search "*/$library" | cut -d: -f1 |
+      grep -x -F -f "$source_directory/deploy/runtime-packages.txt" \
+        -e libc6 -e libgcc-s1 -e libstdc++6 -e zlib1g -e libipsec-mb1 >/dev/null ||
+      { echo "deploy/runtime-packages.txt lacks the package of $library" >&2 && return 1; }
+  done
   local version
   version=$(dpkg-deb --field package/tickwire_*.deb Version)
   [[ $(root/usr/bin/tickwire --version) == *"$version"* ]]

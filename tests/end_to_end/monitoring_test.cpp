@@ -37,7 +37,9 @@ class MonitoringTest : public ClusterTest {
     const Result<Json> reply =
         decode_json_reply(http.call({.url = "http://" + prometheus_address +
                                             "/api/v1/query?query=" + escape_url_component(query)}));
-    return reply.is_ok() && !reply->at("data").at("result").empty();
+    // A quantile of no observations is NaN.
+    return reply.is_ok() && !reply->at("data").at("result").empty() &&
+           reply->at("data").at("result")[0].at("value")[1] != "NaN";
   }
 
   PortReservation ports;
@@ -88,6 +90,39 @@ TEST_F(MonitoringTest, PrometheusFindsEverySeriesOfTheAlertsAndDetectsAFullDisk)
   cluster->set_node_conditions(0, {.is_disk_full = true});
   EXPECT_TRUE(wait_until([&] { return has_samples(alert); }));
   EXPECT_TRUE(wait_for_log_text(0, "No space left on device"));
+}
+
+TEST_F(MonitoringTest, EveryQueryOfTheDashboardHasAValueAndTheLogNamesEachEndedSession) {
+  start_cluster({.node_count = 1, .node_arguments = {"--standalone"}});
+  start_prometheus();
+  create_match(0, "m");
+  const TestPlayer kicked(issue_token(0, "m", "kicked-player"));
+  ASSERT_TRUE(kicked.wait_for_progress());
+  const TestPlayer staying(issue_token(0, "m", "staying-player"));
+  ASSERT_TRUE(staying.wait_for_progress());
+  call_api<AppliedTick>(0, KickPlayerRequest{"m", "kicked-player"});
+
+  const Json dashboard =
+      Json::parse(*read_file(TICKWIRE_SOURCE_DIRECTORY "/deploy/dashboard.json"));
+  ASSERT_FALSE(dashboard.at("panels").empty());
+  for (const Json& panel : dashboard.at("panels")) {
+    for (const Json& target : panel.at("targets")) {
+      std::string query = target.at("expr");
+      query = std::regex_replace(query, std::regex("\\$instance"), ".*");
+      query = std::regex_replace(query, std::regex("\\$__rate_interval"), "1m");
+      ASSERT_TRUE(wait_until([&] { return has_samples(query); })) << query;
+    }
+  }
+  EXPECT_THAT(http.call({.url = get_url(0) + "/metrics"}).body, testing::Not(HasSubstr("-player")));
+
+  call_api<AppliedTick>(0, EndMatchRequest{"m"});
+  ASSERT_TRUE(wait_for_log_text(0, "staying-player"));
+  const std::vector<std::string> lines =
+      find_all(*read_file(cluster->get_nodes()[0].log_file), "(.*session_ended.*)");
+  ASSERT_EQ(lines.size(), 2U);
+  EXPECT_THAT(lines[0], HasSubstr(R"("player_id":"kicked-player","seat":0,"reason":"kicked")"));
+  EXPECT_THAT(lines[1], HasSubstr(R"("seat":1,"reason":"match_ended")"));
+  EXPECT_GT(Json::parse(lines[0])["link"]["round_trip_s"], 0);
 }
 
 }  // namespace

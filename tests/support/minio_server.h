@@ -14,11 +14,18 @@ class MinioServer {
   static constexpr const char* kAccessKeyId = "test-access-key-id";
   static constexpr const char* kSecretAccessKey = "test/secret+access:key";
 
-  MinioServer() {
+  // Serves plain HTTP unless `tls` names a certificate.
+  explicit MinioServer(const TlsClientOptions& tls = {}) : http_({.ca_file = tls.ca_file}) {
     const std::string program = TICKWIRE_SOURCE_DIRECTORY "/build/tools/bin/minio";
     check(std::filesystem::exists(program), program + " is missing; scripts/test.sh installs it");
     const std::filesystem::path& path = directory_->get_path();
     const std::string address = to_string(make_loopback_address(*ports_.reserve_ports(1)));
+    const bool uses_tls = !tls.certificate_file.empty();
+    if (uses_tls) {
+      std::filesystem::create_directory(path / "certs");
+      std::filesystem::copy(tls.certificate_file, path / "certs/public.crt");
+      std::filesystem::copy(tls.key_file, path / "certs/private.key");
+    }
     // MINIO_UPDATE=off prevents its only request to another host.
     process_ = *ChildProcess::start(
         {{"env", std::string("MINIO_ROOT_USER=") + kAccessKeyId,
@@ -26,7 +33,8 @@ class MinioServer {
           "MINIO_BROWSER=off", "GOMAXPROCS=2", program, "server", "--quiet", "--address", address,
           "--certs-dir", path / "certs", path / "data"},
          path / "log"});
-    options_ = {"http://" + address + "/bucket", "replays", "us-east-1", path / "credentials"};
+    options_ = {(uses_tls ? "https://" : "http://") + address + "/bucket", "replays", "us-east-1",
+                path / "credentials"};
     write_credentials(kSecretAccessKey);
     const bool has_bucket = wait_until([&] { return send_request("PUT", "") == 200; });
     check(has_bucket, "MinIO has not created the bucket: " + *read_file(path / "log"));

@@ -3,6 +3,7 @@
 
 #include "node/services/game_process.h"
 #include "node/services/service_io.h"
+#include "node/services/session_end.h"
 
 namespace tickwire {
 
@@ -55,6 +56,9 @@ class WorkerIo : public ServiceIo {
   virtual std::unique_ptr<GameProcess> start_game_process(std::uint64_t id) = 0;
 
   virtual void record_tick_delay(TickStage stage, Duration delay) = 0;
+  // These two are only for logs and metrics. A primary samples each link once a second.
+  virtual void record_player_link(const PlayerLink& /*link*/) {}
+  virtual void record_session_end(const SessionEnd& /*end*/) {}
   // Called after the work is done. Fault injection adds the cost of a heavier game here.
   virtual void record_work(WorkKind kind, std::size_t count) = 0;
 };

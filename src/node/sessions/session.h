@@ -80,6 +80,8 @@ class Session {
   // The client has proved that it receives at an address.
   [[nodiscard]] bool has_address() const { return link_.get_address().has_value(); }
   [[nodiscard]] bool has_ended() const { return ending_.has_value(); }
+  // Requires `has_ended`.
+  [[nodiscard]] DisconnectReason get_end_reason() const { return ending_->reason; }
   // Returns the reason to give the client after this ended session is deleted.
   DisconnectReason find_final_reason();
   [[nodiscard]] bool has_client_closed() const { return has_client_closed_; }

@@ -247,7 +247,10 @@ double SessionTable::get_probing_share(TimePoint now) const {
       ++count;
       // Until a client reports a stall, it probes three times as often.
       const Duration max_age = session.is_client_stalled() ? kRecentTime : kRecentTime / 3;
-      probing_count += (session.is_client_stalled() || session.is_client_probing()) && now - session.get_receive_time() < max_age ? 1 : 0;
+      probing_count += (session.is_client_stalled() || session.is_client_probing()) &&
+                               now - session.get_receive_time() < max_age
+                           ? 1
+                           : 0;
     }
   }
   for (const WaitingJoin& join : waiting_joins_) {
@@ -444,7 +447,7 @@ std::optional<SeatChange> SessionTable::plan_seat_change(PlayerIndex player, Tim
     session->end(DisconnectReason::kTooFarBehind, true, now);
   }
   if (session != nullptr && session->has_ended()) {
-    retire_session(player);
+    retire_session(player, now);
   } else if (is_alive) {
     return std::nullopt;
   }
@@ -454,6 +457,9 @@ std::optional<SeatChange> SessionTable::plan_seat_change(PlayerIndex player, Tim
 void SessionTable::follow_seats(TimePoint now) {
   if (context_.seats.get_change_count() != seat_change_count_) {
     create_sessions(now);
+  }
+  if (context_.is_primary()) {
+    sample_links(now);
   }
   for (PendingJoin& join : pending_joins_) {
     if (Session* const session = find_session(join.request.identity)) {
@@ -486,7 +492,7 @@ void SessionTable::create_sessions(TimePoint now) {
       const bool is_last_holder = !is_occupied && join_ticks_[player] == seat.session_tick;
       sessions_[player]->end(is_last_holder ? get_end_reason(seat) : DisconnectReason::kReplaced,
                              false, now);
-      retire_session(player);
+      retire_session(player, now);
     }
     // The game can remove a player in the tick of its join, or just before this replica's seed.
     const bool is_removed =
@@ -496,6 +502,8 @@ void SessionTable::create_sessions(TimePoint now) {
         context_.match.get_tick() - seat.state_tick < context_.count_ticks(kSeatGracePeriod);
     if (is_occupied || is_removed) {
       sessions_.resize(std::max(sessions_.size(), index + 1));
+      player_ids_.resize(sessions_.size());
+      player_ids_[player] = seat.player_id;
       sessions_[player] = std::make_unique<Session>(context_, player, now);
       if (small_size_index) {
         sessions_[player]->assume_datagram_size_index(*small_size_index);
@@ -508,12 +516,30 @@ void SessionTable::create_sessions(TimePoint now) {
     }
     if (is_removed) {
       sessions_[player]->end(get_end_reason(seat), false, now);
-      retire_session(player);
+      retire_session(player, now);
     }
   }
 }
 
-void SessionTable::retire_session(PlayerIndex player) {
+// The sessions take turns, so that a tick reads few of them.
+void SessionTable::sample_links(TimePoint now) {
+  const auto tick_rate = static_cast<std::size_t>(context_.tick_rate);
+  for (std::size_t player = context_.match.get_tick() % tick_rate; player < sessions_.size();
+       player += tick_rate) {
+    if (sessions_[player] && is_connected(player) &&
+        sessions_[player]->get_round_trip_time() > Duration::zero()) {
+      context_.gateway.io.record_player_link(sessions_[player]->describe_link(now));
+    }
+  }
+}
+
+void SessionTable::retire_session(PlayerIndex player, TimePoint now) {
+  if (context_.is_primary()) {
+    const Session& session = *sessions_[player];
+    context_.gateway.io.record_session_end(
+        {context_.match.get_spec().match_id, player_ids_[player], player, session.get_end_reason(),
+         session.get_join_tick(), context_.match.get_tick(), session.describe_link(now)});
+  }
   if (ended_sessions_.size() == kMaxEndedSessionCount) {
     record_end(*ended_sessions_.front());
     ended_sessions_.erase(ended_sessions_.begin());
@@ -554,7 +580,7 @@ void SessionTable::end_sessions(DisconnectReason reason, bool is_abandoned, Time
   for (std::size_t player = 0; player < sessions_.size(); ++player) {
     if (sessions_[player]) {
       sessions_[player]->end(reason, is_abandoned, now);
-      retire_session(static_cast<PlayerIndex>(player));
+      retire_session(static_cast<PlayerIndex>(player), now);
     }
   }
 }

@@ -87,7 +87,8 @@ class SessionTable {
   void send_reply(JoinRequest& request, DisconnectReason refusal);
   void add_joins(Frame& frame);
   [[nodiscard]] std::optional<SeatChange> plan_seat_change(PlayerIndex player, TimePoint now);
-  void retire_session(PlayerIndex player);
+  void retire_session(PlayerIndex player, TimePoint now);
+  void sample_links(TimePoint now);
   // Call just before an ended session is deleted.
   void record_end(Session& session);
 
@@ -99,6 +100,7 @@ class SessionTable {
   std::vector<WaitingJoin> waiting_joins_;
   // By PlayerIndex: the join tick of the seat's last session. None is ever created twice.
   std::vector<std::optional<Tick>> join_ticks_;
+  std::vector<std::string> player_ids_;  // Of `sessions_`. A seat may have its next player already.
   std::uint64_t seat_change_count_ = 0;
   TimePoint leadership_check_time_ = TimePoint::min();
   Tick leadership_check_tick_ = 0;

@@ -67,6 +67,25 @@ void NodeMetrics::record_worker_report(std::size_t worker_index, const WorkerRep
   record_traffic({{"worker", worker}, {"socket", "client"}}, report.client_traffic);
   record_traffic({{"worker", worker}, {"socket", "peer"}}, report.peer_traffic);
   record_stats(worker, report.stats);
+  record_players(report);
+}
+
+void NodeMetrics::record_players(const WorkerReport& report) {
+  prometheus::Histogram& round_trips = get_histogram(
+      "tickwire_player_round_trip_seconds", "Each connected player's round trip, once a second",
+      {0.01, 0.02, 0.04, 0.06, 0.08, 0.1, 0.15, 0.2, 0.3, 0.5, 1});
+  prometheus::Histogram& losses = get_histogram(
+      "tickwire_player_loss_ratio", "The loss towards each connected player, once a second",
+      {0.001, 0.01, 0.02, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5});
+  for (const PlayerLink& link : report.player_links) {
+    round_trips.Observe(to_seconds(link.round_trip_time));
+    losses.Observe(link.loss_rate);
+  }
+  for (const SessionEnd& end : report.session_ends) {
+    get_counter("tickwire_ended_sessions_total", "Sessions that a primary here has ended",
+                {{"reason", std::string(to_string(end.reason))}})
+        .Increment();
+  }
 }
 
 void NodeMetrics::record_traffic(const prometheus::Labels& labels, const TrafficCounters& traffic) {
@@ -236,8 +255,13 @@ prometheus::Gauge& NodeMetrics::get_gauge(const std::string& name, const std::st
 
 prometheus::Histogram& NodeMetrics::get_histogram(const std::string& name,
                                                   const std::string& help) {
-  const prometheus::Histogram::BucketBoundaries bounds{
-      0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5};
+  return get_histogram(
+      name, help,
+      {0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5});
+}
+
+prometheus::Histogram& NodeMetrics::get_histogram(const std::string& name, const std::string& help,
+                                                  const std::vector<double>& bounds) {
   return prometheus::BuildHistogram().Name(name).Help(help).Register(registry_).Add({}, bounds);
 }
 

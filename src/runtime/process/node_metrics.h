@@ -43,6 +43,9 @@ class NodeMetrics {
   prometheus::Gauge& get_gauge(const std::string& name, const std::string& help,
                                const prometheus::Labels& labels = {});
   prometheus::Histogram& get_histogram(const std::string& name, const std::string& help);
+  prometheus::Histogram& get_histogram(const std::string& name, const std::string& help,
+                                       const std::vector<double>& bounds);
+  void record_players(const WorkerReport& report);
   prometheus::Counter& get_event_counter(NodeEventKind kind);
   prometheus::Counter& get_store_counter(bool is_ok);
   void record_traffic(const prometheus::Labels& labels, const TrafficCounters& traffic);

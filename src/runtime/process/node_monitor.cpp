@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "common/error.h"
+#include "runtime/http/api_fields.h"
 #include "runtime/process/report_file.h"
 
 namespace tickwire {
@@ -72,6 +73,17 @@ std::vector<NodeEvent> NodeMonitor::handle_worker_reports(std::size_t worker_ind
     }
     if (report.is_control_plane) {
       continue;
+    }
+    for (const SessionEnd& end : report.session_ends) {
+      logger_.log(LogLevel::kInfo, "session_ended",
+                  {{"worker", worker_index},
+                   {"match_id", end.match_id},
+                   {"player_id", end.player_id},
+                   {"seat", end.seat},
+                   {"reason", to_string(end.reason)},
+                   {"join_tick", end.join_tick},
+                   {"tick", end.end_tick},
+                   {"link", JsonMapper::write(end.link)}});
     }
     metrics_.record_worker_report(worker_index, report);
     const std::scoped_lock lock(mutex_);

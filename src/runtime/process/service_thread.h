@@ -128,6 +128,8 @@ class ServiceThread : protected Io {
     report_.tick_start_delays.clear();
     report_.tick_replication_delays.clear();
     report_.tick_release_delays.clear();
+    report_.player_links.clear();
+    report_.session_ends.clear();
   }
 
   NodeServices services_;

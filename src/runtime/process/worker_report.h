@@ -21,6 +21,8 @@ struct WorkerReport {
   std::vector<Duration> tick_start_delays;
   std::vector<Duration> tick_replication_delays;
   std::vector<Duration> tick_release_delays;
+  std::vector<PlayerLink> player_links;
+  std::vector<SessionEnd> session_ends;
   // Since this worker's start.
   WorkerStats stats;
   TrafficCounters client_traffic;
@@ -29,9 +31,9 @@ struct WorkerReport {
   std::uint64_t wakeup_count = 0;
 
   TICKWIRE_FIELDS(worker_id, is_control_plane, time, events, tick_start_delays,
-                  tick_replication_delays, tick_release_delays, stats, stats.peer_latency,
-                  stats.is_slow, stats.cpu_slot_count, stats.network_queue_count, client_traffic,
-                  peer_traffic, busy_time, wakeup_count)
+                  tick_replication_delays, tick_release_delays, player_links, session_ends, stats,
+                  stats.peer_latency, stats.is_slow, stats.cpu_slot_count,
+                  stats.network_queue_count, client_traffic, peer_traffic, busy_time, wakeup_count)
 };
 
 }  // namespace tickwire

@@ -31,6 +31,8 @@ class WorkerThread final : public ServiceThread<Worker, WorkerIo> {
                               std::function<void()> task) override;
   std::unique_ptr<GameProcess> start_game_process(std::uint64_t id) override;
   void record_tick_delay(TickStage stage, Duration delay) override;
+  void record_player_link(const PlayerLink& link) override { report_.player_links.push_back(link); }
+  void record_session_end(const SessionEnd& end) override { report_.session_ends.push_back(end); }
   void record_work(WorkKind kind, std::size_t count) override;
 
   void run_loop();
