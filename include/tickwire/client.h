@@ -182,6 +182,9 @@ class Client {
   // `interpolate` for a client that draws nothing: returns only RenderFrame::get_render_tick, which
   // saves unpacking the frame's views.
   std::optional<double> advance_render_tick(TimePoint now);
+  // For load tests. Later snapshots are acknowledged as usual, but not decoded: each view repeats
+  // the objects of the current one, and the prediction is never corrected. Requires `has_view()`.
+  void freeze_view();
 
   // Starts a demo of this client's views, and of the events that `poll_event` returns. Fails if one
   // is being recorded. DemoPlayer (tickwire/demo.h) plays it.

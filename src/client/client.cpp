@@ -367,6 +367,11 @@ Result<Bytes> Client::copy_recent_demo() {
   return implementation_->get_recorder().copy_recent_demo();
 }
 
+void Client::freeze_view() {
+  check(has_view(), "Client::freeze_view requires a view");
+  implementation_->state->freeze_view();
+}
+
 ConnectionState Client::get_state() const { return implementation_->connection.get_state(); }
 
 DisconnectReason Client::get_disconnect_reason() const {

@@ -81,6 +81,7 @@ struct PlayersSection {
   double churn_per_minute = 0;
   double clock_drift_ppm = 100;
   double frame_rate = 144;
+  double light_share = 0;
 };
 
 struct LinkSection {

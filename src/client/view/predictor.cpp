@@ -139,6 +139,20 @@ bool InputPredictor::reconcile(const World& view, InputSequence last_applied_inp
   return smoother_.record_resimulation(world_, controlled_objects_, now);
 }
 
+void InputPredictor::accept_prediction(Tick tick, InputSequence last_applied_input) {
+  WorldAccess::set_tick(world_, tick);
+  for (const SpawnedObject& spawned : spawned_objects_) {
+    if (world_.contains(spawned.id)) {
+      world_.despawn(spawned.id);
+    }
+  }
+  spawned_objects_.clear();
+  spawn_outcomes_.clear();
+  pending_inputs_.clear();
+  applied_count_ = 0;
+  last_applied_input_ = last_applied_input;
+}
+
 void InputPredictor::report_spawns(ClientListener& listener) const {
   for (const SpawnOutcome& outcome : spawn_outcomes_) {
     if (outcome.id.is_null()) {

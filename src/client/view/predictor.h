@@ -21,6 +21,8 @@ class InputPredictor {
   // Starts again from `view`, which includes the inputs up to `last_applied_input`. Returns true if
   // that changed a predicted field.
   bool reconcile(const World& view, InputSequence last_applied_input, TimePoint now);
+  // Takes the prediction as the state of `tick`, and drops its inputs and spawned objects.
+  void accept_prediction(Tick tick, InputSequence last_applied_input);
   // Tells `listener` the outcome of the spawns that the last `reconcile` resolved.
   void report_spawns(ClientListener& listener) const;
 

@@ -69,7 +69,7 @@ ReplicatedState::ReplicatedState(const ClientOptions& options, const SessionInfo
 
 bool ReplicatedState::apply_snapshot(const ReceivedSnapshot& snapshot, double arriving_tick,
                                      TimePoint now) {
-  if (predictor_) {
+  if (predictor_ && !decoder_.is_view_frozen()) {
     predictor_->prefetch_for_reconciliation();
   }
   if (const Status status = decoder_.decode(snapshot.tick, snapshot.baseline_tick, snapshot.payload,
@@ -82,7 +82,9 @@ bool ReplicatedState::apply_snapshot(const ReceivedSnapshot& snapshot, double ar
   ++counters_.view_count;
   interpolator_.record_view(snapshot.tick, arriving_tick);
   const World& view = *decoder_.get_newest_view();
-  if (predictor_) {
+  if (predictor_ && decoder_.is_view_frozen()) {
+    predictor_->accept_prediction(snapshot.tick, snapshot.last_applied_input);
+  } else if (predictor_) {
     counters_.correction_count +=
         predictor_->reconcile(view, snapshot.last_applied_input, now) ? 1 : 0;
   } else if (options_.predict_input && !session_.is_spectator) {

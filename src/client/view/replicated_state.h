@@ -32,6 +32,7 @@ class ReplicatedState {
   [[nodiscard]] ClientStats get_stats() const;
 
   // The remaining functions require a view.
+  void freeze_view() { decoder_.freeze_view(); }
   void predict_input(InputSequence sequence, const Input& input, TimePoint input_time);
   [[nodiscard]] RenderTime advance_render_time(double arriving_tick, TimePoint now);
   // Requires that `time` is the last result of `advance_render_time`.

@@ -41,6 +41,11 @@ MeterSettings create_meter_settings(const PlayerContext& context, TimePoint matc
           .timeline_step = get_timeline_step(context.scenario)};
 }
 
+// Draws from a generator of its own, so that `light_share` changes no other choice of a run.
+bool is_light_bot(const Scenario& scenario, const StartClient& start) {
+  return Random(~start.link_seed).draw_real() < scenario.players.light_share;
+}
+
 bool is_refusal(DisconnectReason reason) {
   return reason > DisconnectReason::kNone && reason < DisconnectReason::kMatchEnded;
 }
@@ -64,6 +69,7 @@ BotPlayer::BotPlayer(PlayerContext& context, ClientIndex index, const StartClien
              context.record.by_link[link_section_.name], context.record.timeline, now),
       history_{.player_id = start.player_id},
       hashes_views_(start.hashes_views),
+      needs_view_freeze_(is_light_bot(context.scenario, start)),
       bot_(context.application.create_bot(context.parameters, random_.draw_bits())),
       now_(now),
       next_frame_time_(now +
@@ -145,6 +151,11 @@ void BotPlayer::run_frame(TimePoint now) {
   }
   while (const std::optional<LinkDatagram> datagram = link_.poll_downlink(now_)) {
     client_->handle_datagram(datagram->address, datagram->bytes, get_client_time());
+  }
+  // The first views of a match lack most of its players, at whom a bot aims.
+  if (needs_view_freeze_ && std::ssize(history_.views) >= context_.scenario.match.tick_rate) {
+    client_->freeze_view();
+    needs_view_freeze_ = hashes_views_ = false;
   }
   if (const std::optional<double> render_tick = client_->advance_render_tick(get_client_time())) {
     meter_.record_frame(*render_tick, floor_lag, now);

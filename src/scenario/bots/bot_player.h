@@ -86,6 +86,7 @@ class BotPlayer final : private ClientListener {
   MinimumRateDetector rate_detector_;
   ClientHistory history_;
   bool hashes_views_;
+  bool needs_view_freeze_;  // A light bot decodes only its first second of views.
 
   std::unique_ptr<PlayerSocket> socket_;
   std::unique_ptr<Bot> bot_;

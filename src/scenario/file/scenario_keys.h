@@ -114,6 +114,7 @@ void visit_keys(auto& visitor, PlayersSection& players) {
   visitor.visit_number("churn_per_minute", players.churn_per_minute, 0, 6000);
   visitor.visit_number("clock_drift_ppm", players.clock_drift_ppm, 0, 100'000);
   visitor.visit_number("frame_rate", players.frame_rate, 1, 10'000);
+  visitor.visit_number("light_share", players.light_share, 0, 1);
 }
 
 void visit_keys(auto& visitor, LinkSection& link) {

@@ -34,9 +34,14 @@ std::string format_checks(const Report& report) {
   if (checked["inputs"] == 0 && checked["snapshots"] == 0 && violation_count == 0) {
     return format_line("checked", "nothing was compared with a journal");
   }
-  return format_line("checked", fmt::format("{} inputs, {} events, {} snapshots: {} violations",
+  const auto unchecked_count = report["unchecked"]["snapshots"].get<std::uint64_t>();
+  const std::string total =
+      unchecked_count == 0
+          ? ""
+          : fmt::format(" of {}", checked["snapshots"].get<std::uint64_t>() + unchecked_count);
+  return format_line("checked", fmt::format("{} inputs, {} events, {}{} snapshots: {} violations",
                                             checked["inputs"].dump(), checked["events"].dump(),
-                                            checked["snapshots"].dump(), violation_count));
+                                            checked["snapshots"].dump(), total, violation_count));
 }
 
 std::string format_counts(const Report& report) {

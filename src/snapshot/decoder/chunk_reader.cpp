@@ -40,6 +40,13 @@ class ChunkReader {
     return reader_.is_complete();
   }
 
+  bool skip_chunk(std::size_t byte_end) {
+    const bool is_valid = read_header();
+    log_.boundaries.push_back({end_tick_, byte_end, log_.additions.size(), /*table_size=*/0,
+                               reader_.read_flag(log_.model.is_skipped)});
+    return is_valid;
+  }
+
  private:
   bool read_header() {
     if (reader_.read_flag(kRestartProbability)) {
@@ -253,7 +260,8 @@ class ChunkReader {
 
 bool apply_chunk(ByteSpan chunk, std::size_t byte_end, const PayloadTarget& target,
                  double usage_weight) {
-  return ChunkReader(chunk, target, usage_weight).read_chunk(byte_end);
+  ChunkReader reader(chunk, target, usage_weight);
+  return target.is_view_frozen ? reader.skip_chunk(byte_end) : reader.read_chunk(byte_end);
 }
 
 }  // namespace tickwire

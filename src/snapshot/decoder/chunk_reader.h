@@ -23,7 +23,8 @@ struct PayloadTarget {
   LifetimeChanges& notes;
   ChunkScratch& scratch;
   bool is_standalone;
-  BitUsage* usage;  // Optional.
+  BitUsage* usage;              // Optional.
+  bool is_view_frozen = false;  // A chunk then only appends its boundary.
 };
 
 // Advances the view from the log's newest boundary, apart from its direct and private columns, and

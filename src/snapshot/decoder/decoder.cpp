@@ -192,19 +192,58 @@ struct SnapshotDecoder::State {
     }
     model_byte_count += log.count_table_bytes(parts->block.size());
     if (!parts->is_standalone) {
-      const auto boundary_count = static_cast<std::size_t>(std::ranges::count(
-          log.find_boundaries(views.get_ticks().back()), false, &ChunkLog::Boundary::is_skipped));
-      depth_estimator.record_snapshot(std::max<std::size_t>(boundary_count, 2) - 2);
-      log.discard_before(
-          std::max(views.get_ticks().front(), tick - std::min(tick, kMaxBaselineAge)));
-      logs.erase(logs.begin(), is_chained ? logs.begin() : logs.end() - 1);
+      finish_chunks(tick, is_chained);
     }
     return &view;
+  }
+
+  // As `apply_payload`, but reads only the headers of the stream's chunks.
+  Status skip_payload(Tick tick, std::optional<Tick> baseline, ByteSpan payload, bool is_chained) {
+    const std::optional<PayloadParts> parts = split_payload(payload);
+    if (!parts || (!baseline && !parts->is_standalone)) {
+      return make_malformed_error(tick);
+    }
+    if (parts->is_standalone) {
+      return {};
+    }
+    TICKWIRE_RETURN_IF_ERROR(receive_chunks(tick, *baseline, *parts));
+    ChunkLog& log = logs.back();
+    WorldAccess::set_tick(*frozen_view, tick);
+    workspace->notes.reset(/*has_baseline_view=*/true);
+    const PayloadTarget target{
+        workspace->plan,         *frozen_view,       log,
+        workspace->notes,        workspace->scratch,
+        /*is_standalone=*/false, /*usage=*/nullptr,  /*is_view_frozen=*/true};
+    if (!apply_chunks(*parts, target) || log.boundaries.back().tick != tick) {
+      return make_malformed_error(tick);
+    }
+    finish_chunks(tick, is_chained);
+    return {};
+  }
+
+  // Call when the last log has reached `tick`, and before that view is committed.
+  void finish_chunks(Tick tick, bool is_chained) {
+    ChunkLog& log = logs.back();
+    const auto boundary_count = static_cast<std::size_t>(std::ranges::count(
+        log.find_boundaries(views.get_ticks().back()), false, &ChunkLog::Boundary::is_skipped));
+    depth_estimator.record_snapshot(std::max<std::size_t>(boundary_count, 2) - 2);
+    log.discard_before(std::max(views.get_ticks().front(), tick - std::min(tick, kMaxBaselineAge)));
+    logs.erase(logs.begin(), is_chained ? logs.begin() : logs.end() - 1);
+  }
+
+  // Returns `error`.
+  Status handle_failure(Status error) {
+    if (error.get_code() == StatusCode::kDataLoss) {
+      logs.clear();
+      views.withdraw_acknowledgement();
+    }
+    return error;
   }
 
   std::shared_ptr<DecoderWorkspace> workspace;
   PlayerIndex viewer;
   ViewStore views;
+  std::optional<World> frozen_view;
   // A chained snapshot can start a log at a standalone one while the server may still return to an
   // older baseline, so there can be several until a snapshot that is not chained arrives.
   std::vector<ChunkLog> logs;
@@ -242,14 +281,18 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
     return make_error(StatusCode::kNotFound, "baseline {} of tick {} is not retained", *baseline,
                       tick);
   }
+  if (is_view_frozen()) {
+    if (Status status = state_->skip_payload(tick, baseline, payload, is_chained);
+        !status.is_ok()) {
+      return state_->handle_failure(std::move(status));
+    }
+    state_->views.commit_draft(tick, is_chained ? std::nullopt : baseline, {});
+    return {};
+  }
   prefetch_elements(state_->views.get_draft());
   const Result<World*> result = state_->apply_payload(tick, baseline, payload, is_chained);
   if (!result.is_ok()) {
-    if (result.get_status().get_code() == StatusCode::kDataLoss) {
-      state_->logs.clear();
-      state_->views.withdraw_acknowledgement();
-    }
-    return result.get_status();
+    return state_->handle_failure(result.get_status());
   }
   const World& view = **result;
   state_->workspace->views.publish_world();
@@ -261,6 +304,10 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
   state_->has_unlisted_changes = true;
   return {};
 }
+
+void SnapshotDecoder::freeze_view() { state_->frozen_view = *get_newest_view(); }
+
+bool SnapshotDecoder::is_view_frozen() const { return state_->frozen_view.has_value(); }
 
 std::optional<Tick> SnapshotDecoder::get_acknowledged_tick() const {
   return state_->views.get_acknowledged_tick();
@@ -275,6 +322,10 @@ std::uint64_t SnapshotDecoder::get_model_byte_count() const { return state_->mod
 std::span<const Tick> SnapshotDecoder::get_ticks() const { return state_->views.get_ticks(); }
 
 const World& SnapshotDecoder::get_view(Tick tick) const {
+  if (is_view_frozen()) {
+    WorldAccess::set_tick(*state_->frozen_view, tick);
+    return *state_->frozen_view;
+  }
   return state_->load_view(tick, /*may_grow=*/true);
 }
 

@@ -34,6 +34,11 @@ class SnapshotDecoder {
   // If `is_chained`, later snapshots may still refer to acknowledged views older than `baseline`.
   Status decode(Tick tick, std::optional<Tick> baseline, ByteSpan payload, bool is_chained = false);
 
+  // From now on, `decode` only tracks which snapshots it could apply, and every view has the
+  // objects of the newest one. Requires a view.
+  void freeze_view();
+  [[nodiscard]] bool is_view_frozen() const;
+
   // The tick to acknowledge to the server; read it after every `decode`, also a failed one. It may
   // be older than the newest view. Nullopt asks for a snapshot without a baseline.
   [[nodiscard]] std::optional<Tick> get_acknowledged_tick() const;
