@@ -8,6 +8,16 @@ namespace {
 // An observer that is always late is overloaded, not paused, and must still detect failures.
 constexpr int kMaxConsecutiveGraceCount = 2;
 
+// These three are in percent of the failure timeout. A message is late after the first, which is a
+// little more than a tick at 60 Hz.
+constexpr int kExpectedIntervalPercent = 20;
+constexpr int kMinTimeoutPercent = 40;
+// A standby must run for this last part of the adaptive timeout. If its own machine has stalled,
+// the primary may have stalled with it.
+constexpr int kConfirmationPercent = 10;
+constexpr int kLatenessFactor = 4;
+constexpr int kLatenessWindow = 50;  // In expected intervals.
+
 }  // namespace
 
 void PauseDetector::observe(TimePoint deadline, TimePoint now) {
@@ -25,7 +35,22 @@ void PauseDetector::observe(TimePoint deadline, TimePoint now) {
   }
 }
 
+PrimaryMonitor::PrimaryMonitor(Duration failure_timeout, TimePoint now)
+    : failure_timeout_(failure_timeout),
+      message_time_(now),
+      progress_time_(now),
+      mean_lateness_(failure_timeout / kLatenessFactor) {}
+
 void PrimaryMonitor::record_message(bool is_idle, TimePoint now) {
+  // The mean decays with time, so that a burst of messages does not erase it.
+  const Duration expected_interval = failure_timeout_ * kExpectedIntervalPercent / 100;
+  const Duration interval = std::min(now - message_time_, failure_timeout_);
+  const Duration punctual_part = std::min(interval, expected_interval);
+  mean_lateness_ += (interval - punctual_part -
+                     from_seconds(to_seconds(mean_lateness_) * to_seconds(punctual_part) /
+                                  to_seconds(expected_interval))) /
+                    kLatenessWindow;
+  adaptive_suspicion_time_ = kNever;
   // After a silence, the primary may have lacked only this standby's acknowledgements.
   if (is_idle || now - message_time_ >= failure_timeout_) {
     progress_time_ = now;
@@ -37,9 +62,27 @@ void PrimaryMonitor::record_progress(Duration advance, Duration backlog, TimePoi
   progress_time_ = std::clamp(progress_time_ + advance, now - backlog, now);
 }
 
+Duration PrimaryMonitor::get_adaptive_timeout() const {
+  return std::min(failure_timeout_ * kMinTimeoutPercent / 100 + kLatenessFactor * mean_lateness_ +
+                      extra_timeout_,
+                  failure_timeout_);
+}
+
+TimePoint PrimaryMonitor::get_check_time() const {
+  return adaptive_suspicion_time_ != kNever ? kNever
+                                            : message_time_ + get_adaptive_timeout() -
+                                                  failure_timeout_ * kConfirmationPercent / 100;
+}
+
+void PrimaryMonitor::check_silence(TimePoint now) {
+  if (now >= get_check_time()) {
+    adaptive_suspicion_time_ = now + failure_timeout_ * kConfirmationPercent / 100;
+  }
+}
+
 TimePoint PrimaryMonitor::get_suspicion_time() const {
-  return std::min(message_time_ + failure_timeout_,
-                  progress_time_ + kStallTimeoutFactor * failure_timeout_);
+  return std::min({adaptive_suspicion_time_, message_time_ + failure_timeout_,
+                   progress_time_ + kStallTimeoutFactor * failure_timeout_});
 }
 
 void EventBacklog::update(Tick last_event_tick, Tick watermark, TimePoint now) {

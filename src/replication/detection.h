@@ -33,11 +33,10 @@ class PauseDetector {
   int consecutive_grace_count_ = 0;
 };
 
-// A standby's view of its primary.
+// A standby's view of its primary. journal/failure-detection.md compares the detectors.
 class PrimaryMonitor {
  public:
-  PrimaryMonitor(Duration failure_timeout, TimePoint now)
-      : failure_timeout_(failure_timeout), message_time_(now), progress_time_(now) {}
+  PrimaryMonitor(Duration failure_timeout, TimePoint now);
 
   // `is_idle`: the replicated tick is not expected to advance.
   void record_message(bool is_idle, TimePoint now);
@@ -45,10 +44,19 @@ class PrimaryMonitor {
   // A primary whose link passes only some frames therefore stalls, but not one that ticks late or
   // works off a backlog.
   void record_progress(Duration advance, Duration backlog, TimePoint now);
+  // Call at `get_check_time` while a needless takeover would be cheap. Without these calls, the
+  // whole failure timeout applies.
+  void check_silence(TimePoint now);
+  void set_extra_timeout(Duration timeout) { extra_timeout_ = timeout; }
   void set_gone() { is_gone_ = true; }
 
   [[nodiscard]] bool is_gone() const { return is_gone_; }
   [[nodiscard]] TimePoint get_message_time() const { return message_time_; }
+  // The silence after which the primary is suspected. It grows with the lateness of the recent
+  // messages, up to the failure timeout. It starts there, so that takeovers do not cause each
+  // other.
+  [[nodiscard]] Duration get_adaptive_timeout() const;
+  [[nodiscard]] TimePoint get_check_time() const;
   // The time from which the primary is silent or stalled.
   [[nodiscard]] TimePoint get_suspicion_time() const;
 
@@ -56,6 +64,9 @@ class PrimaryMonitor {
   Duration failure_timeout_;
   TimePoint message_time_;
   TimePoint progress_time_;
+  Duration mean_lateness_;
+  Duration extra_timeout_{};
+  TimePoint adaptive_suspicion_time_ = kNever;  // Set by `check_silence`.
   bool is_gone_ = false;
 };
 

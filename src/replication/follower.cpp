@@ -130,7 +130,10 @@ void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hi
       .trim_tick = state_->trim_tick,
       .match_time = now + send_delay - state_->start_time + min_round_trip_.value_or(0s) / 2,
       .schedule_version = state_->schedule_version,
-      .requests_takeover = term_ != 0 && state_->requests_takeover};
+      .requests_takeover = term_ != 0 && state_->requests_takeover,
+      .extra_timeout_ms = static_cast<std::uint16_t>(
+          (now < state_->transfer_end_time ? state_->options.failure_timeout : min_round_trip_.value_or(0s)) /
+          1ms)};
   state_->send(endpoint_, message, known_revision_);
   if (is_last && timed_sequence_ == 0) {
     timed_sequence_ = sequence_;

@@ -40,9 +40,13 @@ struct StreamMessage {
   std::uint64_t schedule_version = 0;  // Changes when the time of tick 0 is moved.
   // The primary cannot complete an urgent handover, or gets no acknowledgement of the last tick.
   bool requests_takeover = false;
+  // Added to the receiver's adaptive timeout: the round trip, of which a takeover needs several, or
+  // the failure timeout while a bulk transfer may delay the next message.
+  std::uint16_t extra_timeout_ms = 0;
 
   TICKWIRE_FIELDS(term, sequence, offset, sent_offset, slice, hints, last_tick, replicated_tick,
-                  saved_tick, trim_tick, match_time, schedule_version, requests_takeover)
+                  saved_tick, trim_tick, match_time, schedule_version, requests_takeover,
+                  extra_timeout_ms)
 };
 
 struct StandbyHealth {

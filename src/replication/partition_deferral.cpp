@@ -21,20 +21,21 @@ bool has_other_zone(const ReplicaState& state, std::span<const ReplicaEndpoint> 
   });
 }
 
-// `silent_members` have been silent since `silence_start`.
+// `silent_members` have been silent since `silence_start`, which is suspicious after `timeout`.
 bool is_awaiting_clients(const ReplicaState& state, std::span<const ReplicaEndpoint> silent_members,
-                         TimePoint silence_start, TimePoint now) {
+                         TimePoint silence_start, Duration timeout, TimePoint now) {
   if (now - silence_start >= kMaxDeferral) {
     return false;
   }
-  const Duration timeout = state.options.failure_timeout;
+  const Duration max_timeout = state.options.failure_timeout;
   const Connectivity connectivity = state.host.get_connectivity();
   // A partition can begin a heartbeat interval after `silence_start`.
-  if (state.host.get_client_receive_time() >= silence_start + timeout / 2) {
+  if (state.host.get_client_receive_time() >=
+      silence_start + std::min(timeout - max_timeout / 20, max_timeout / 2)) {
     return false;
   }
   // The clients of the worker's primaries send continuously, so their traffic has stopped too.
-  if (connectivity.snapshot_time >= silence_start - timeout) {
+  if (connectivity.snapshot_time >= silence_start - max_timeout) {
     return true;
   }
   // Clients probe a standby once their snapshots stop. Without clients, only a spare in a third
@@ -49,9 +50,10 @@ bool is_awaiting_clients(const ReplicaState& state, std::span<const ReplicaEndpo
 bool should_defer_takeover(const ReplicaState& state, const PrimaryMonitor& primary,
                            std::span<const ReplicaEndpoint> new_standbys, TimePoint now) {
   const TimePoint silence_start = primary.get_message_time();
-  return !primary.is_gone() && now - silence_start >= state.options.failure_timeout &&
+  const Duration timeout = primary.get_adaptive_timeout();
+  return !primary.is_gone() && now - silence_start >= timeout &&
          !has_other_zone(state, new_standbys) &&
-         is_awaiting_clients(state, {&state.config.primary, 1}, silence_start, now);
+         is_awaiting_clients(state, {&state.config.primary, 1}, silence_start, timeout, now);
 }
 
 bool should_defer_replacement(const ReplicaState& state, const FollowerSet& followers,
@@ -74,7 +76,7 @@ bool should_defer_replacement(const ReplicaState& state, const FollowerSet& foll
   // A primary whose output is lost still receives its clients, and the queries of its standbys.
   const bool is_link_one_way = are_all_taking_over && has_other_zone(state, standbys);
   return (is_link_one_way && now - silence_start < kMaxOneWayDeferral) ||
-         is_awaiting_clients(state, standbys, silence_start, now);
+         is_awaiting_clients(state, standbys, silence_start, state.options.failure_timeout, now);
 }
 
 }  // namespace tickwire::replication

@@ -76,6 +76,12 @@ void Primary::update(TimePoint now) {
                              state_.saved_tick < state_.log.get_last_tick() &&
                              !has_following_standby());
 
+  if (std::ranges::any_of(followers_, [&](const Follower& follower) {
+        return !followers_.is_listed(follower) || followers_.lacks_history(follower);
+      })) {
+    announce_transfer(now + state_.options.failure_timeout, now);
+  }
+
   const bool is_unreplicated = state_.replicated_tick < state_.log.get_last_tick();
   for (Follower& follower : followers_) {
     const bool is_behind = follower.get_progress().acknowledged_tick < state_.log.get_last_tick();
@@ -86,6 +92,17 @@ void Primary::update(TimePoint now) {
   }
   check_for_successor(now);
   report_protection();
+}
+
+void Primary::announce_transfer(TimePoint end_time, TimePoint now) {
+  if (std::exchange(state_.transfer_end_time, std::max(state_.transfer_end_time, end_time)) > now) {
+    return;
+  }
+  for (Follower& follower : followers_) {
+    if (followers_.is_listed(follower)) {
+      follower.send_probe(now);
+    }
+  }
 }
 
 // Conditions that change with time alone are evaluated at least once per heartbeat interval.

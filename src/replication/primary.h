@@ -16,6 +16,8 @@ class Primary {
   // Continues under `state.config`, which names this primary again and follows `previous`.
   void handle_config(const MatchConfig& previous, TimePoint now);
   void update(TimePoint now);
+  // Extends the standbys' timeout until `end_time`, before a transfer can fill this primary's link.
+  void announce_transfer(TimePoint end_time, TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   [[nodiscard]] bool can_append_frame() const;

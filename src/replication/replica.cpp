@@ -232,6 +232,16 @@ void Replica::abort_match(AbortCause cause, std::string reason, TimePoint now) {
   implementation_->update(now);
 }
 
+void Replica::announce_transfer(TimePoint now) {
+  if (Primary* const primary = implementation_->get_primary()) {
+    primary->announce_transfer(now + replication::kMaxLag, now);
+  }
+}
+
+void Replica::set_needs_restore(bool needs_restore) {
+  implementation_->get_state().needs_restore = needs_restore;
+}
+
 void Replica::set_tick_running(bool is_running) {
   implementation_->get_state().is_tick_running = is_running;
 }

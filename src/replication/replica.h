@@ -142,6 +142,11 @@ class Replica {
   // Reports that the host must load or restore the game before it can run a tick. Meanwhile a
   // handover avoids this replica, and a takeover prefers the other standby.
   void set_game_outdated(bool is_outdated);
+  // Call before the host sends much data. For kMaxLag, the standbys of a primary then wait for the
+  // whole failure timeout.
+  void announce_transfer(TimePoint now);
+  // Reports that a takeover would start with Game::restore, so that a needless one is costly.
+  void set_needs_restore(bool needs_restore);
   // Reports the event from which the host's journal has all, which is above 1 until it has fetched
   // those before its seed. Meanwhile a replica that has more is preferred as primary, and this one
   // displaces no standby.

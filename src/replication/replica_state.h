@@ -46,7 +46,13 @@ class ReplicaState {
 
   [[nodiscard]] ReplicaId get_id() const { return options.endpoint.id; }
   [[nodiscard]] bool is_sealed() const { return revision != 0 && sealed_term >= config.term; }
-  [[nodiscard]] Duration get_heartbeat_interval() const { return options.failure_timeout / 4; }
+  // If frames suffice as heartbeats, one replaces a late frame before PrimaryMonitor counts it as
+  // late.
+  [[nodiscard]] Duration get_heartbeat_interval() const {
+    const Duration interval = options.failure_timeout / 5;
+    return config.standby_count > 1 && count_ticks(interval) > 0 ? interval
+                                                                 : options.failure_timeout / 4;
+  }
   [[nodiscard]] bool is_end_saved() const {
     return log.get_last_position().is_final && saved_tick == log.get_last_tick();
   }
@@ -102,11 +108,13 @@ class ReplicaState {
   bool awaits_full_state = false;  // The divergence ends with a frame that has the full state.
   std::string divergence_detail;
   bool is_game_outdated = false;
+  bool needs_restore = false;  // See Replica::set_needs_restore.
   bool is_tick_running = false;
   EventSequence first_event = 1;  // See Replica::set_first_event.
   bool is_leaving = false;
   bool requests_takeover = false;  // As a primary: see StreamMessage.
   std::uint8_t probing_percent = 0;  // See StandbyHealth.
+  TimePoint transfer_end_time = TimePoint::min();  // See Primary::announce_transfer.
   bool is_missing_clients = false;
   StandbyRank rank;
 

@@ -143,6 +143,7 @@ void Standby::follow_schedule(const StreamMessage& stream, TimePoint now) {
   }
   newest_message_ = message;
   is_takeover_requested_ = stream.requests_takeover;
+  primary_.set_extra_timeout(std::chrono::milliseconds(stream.extra_timeout_ms));
   if (stream.schedule_version != state_.schedule_version) {
     state_.schedule_version = stream.schedule_version;
     schedule_ = {};
@@ -263,6 +264,12 @@ void Standby::poll_seeder(TimePoint now) {
   }
 }
 
+// Otherwise a takeover waits for a spare or for the game, and the other standby cannot veto it.
+bool Standby::is_takeover_cheap() const {
+  return !seeder_ && state_.config.standbys.size() > 1 && !state_.is_diverged &&
+         !state_.is_game_outdated && !state_.needs_restore && !catch_up_.is_catching_up();
+}
+
 bool Standby::has_lost_primary(TimePoint now) const {
   return state_.is_sealed() || primary_.is_gone() || is_takeover_requested_ ||
          now >= get_suspicion_time();
@@ -273,6 +280,9 @@ void Standby::update(TimePoint now) {
   repeat_config_notice(now);
   if (state_.probing_percent > 0) {
     state_.outcome_monitor.record_bad_outcome(now);
+  }
+  if (is_takeover_cheap()) {
+    primary_.check_silence(now);
   }
   if (seeder_) {
     if (now >= get_next_deadline()) {
@@ -319,6 +329,7 @@ TimePoint Standby::get_next_deadline() const {
   // Running during a silence shows the pause detector that this replica could have heard a message.
   const Duration interval = state_.options.failure_timeout / kSilencePollCount;
   return std::min({get_suspicion_time(), notice_time_,
+                   is_takeover_cheap() ? primary_.get_check_time() : kNever,
                    std::max(primary_.get_message_time() + interval, update_time_) + interval});
 }
 

@@ -57,6 +57,7 @@ class Standby {
   [[nodiscard]] AckMessage make_ack(Term term, TimePoint now);
   [[nodiscard]] bool is_log_full() const;
   void poll_seeder(TimePoint now);
+  [[nodiscard]] bool is_takeover_cheap() const;
   [[nodiscard]] bool has_lost_primary(TimePoint now) const;
   [[nodiscard]] TimePoint get_suspicion_time() const;
 

@@ -112,6 +112,7 @@ enum class FaultAction : std::uint8_t {
   kSlowDisk,
   kDiskFull,
   kCpuOverload,
+  kCpuSteal,
   kSlowNetwork,
   kClockJump,
   kBlackout,

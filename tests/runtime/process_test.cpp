@@ -8,12 +8,23 @@
 #include "local_cluster/report_file_reader.h"
 #include "local_cluster/restartable_process.h"
 #include "runtime/process/report_file.h"
+#include "runtime/system/system.h"
 #include "support/namespace_fixture.h"
 
 namespace tickwire::test {
 namespace {
 
 using ProcessTest = DirectoryTest;
+
+TEST_F(ProcessTest, DescriptorTableNeedNotGrowAfterTheLimitIsRaised) {
+  raise_descriptor_limit();
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word && word != "FDSize:";) {
+  }
+  std::int64_t table_size = 0;
+  status >> table_size;
+  EXPECT_GE(table_size, std::min<std::int64_t>(sysconf(_SC_OPEN_MAX), 1 << 16));
+}
 
 TEST_F(ProcessTest, ChildOutlivesTheThreadThatStartedItButNotItsOwner) {
   std::unique_ptr<ChildProcess> child;

@@ -137,6 +137,8 @@ TEST(ScenarioFileTest, ErrorsNameTheFileLineKeyAndAllowedValues) {
       {"[[link]]\nloss_model = 'x'", R"(allowed: "uniform", "gilbert", "outage", "trace")"},
       {"[[link]]\nloss_model = 'trace'", "test.toml:1: link.trace_file is missing"},
       {"[[fault]]\naction = 'boom'", R"(fault.action is "boom"; allowed: "kill", "kill_wipe")"},
+      {"[[fault]]\naction = 'cpu_steal'\ndelay_ms = 5", "above 0 and below 1"},
+      {"[[fault]]\naction = 'cpu_steal'\nshare = 0.2", "fault.delay_ms"},
       {"[[fault]]\ntarget = ['primary', 3]", "or a list of these"},
       {"[[fault]]\naction = 'disk_full'\ntarget = 'store_all'", ":3: fault.target"},
       {"[expect]\nx = 5", "expect.x is 5; allowed: { min = NUMBER }"},

@@ -54,6 +54,8 @@ class HostedMatch final : private ReplicaHost {
   [[nodiscard]] TimePoint get_heartbeat_time() const { return heartbeat_time_; }
   // Sends it ahead of the next task. Requires that `get_heartbeat_time` has passed.
   void send_heartbeat();
+  // See Replica::announce_transfer.
+  void announce_transfer() { replica_.announce_transfer(worker_.get_now()); }
   // Call when a task that has simulated a tick is over, with the context's time advanced past it.
   void record_simulation_end();
   // True once the worker may destroy this object.

@@ -21,6 +21,15 @@ class EventPageFetch : public std::enable_shared_from_this<EventPageFetch> {
         builder_(request.limit),
         part_limit_(request.limit) {}
 
+  void start(EventPage partial_page) {
+    for (SavedEvent& event : partial_page.events) {
+      ++event_count_;
+      builder_.add_saved_event(std::move(event));
+    }
+    request_part();
+  }
+
+ private:
   void request_part() {
     part_limit_ = std::min(part_limit_, request_.limit - event_count_);
     sources_[source_index_](
@@ -28,7 +37,6 @@ class EventPageFetch : public std::enable_shared_from_this<EventPageFetch> {
         std::bind_front(&EventPageFetch::handle_response, shared_from_this()));
   }
 
- private:
   void handle_response(Result<ServeResponse> response) {
     if (response.is_ok() && std::holds_alternative<EventPage>(response->response.body)) {
       add_part(std::get<EventPage>(std::move(response->response.body)));
@@ -94,10 +102,10 @@ class EventPageFetch : public std::enable_shared_from_this<EventPageFetch> {
 
 void fetch_event_page(const ReadEventsRequest& request, std::vector<EventPartReader> sources,
                       Callback<EventPage> handle_progress,
-                      Callback<Result<ServeResponse>> callback) {
+                      Callback<Result<ServeResponse>> callback, EventPage partial_page) {
   std::make_shared<EventPageFetch>(request, std::move(sources), std::move(handle_progress),
                                    std::move(callback))
-      ->request_part();
+      ->start(std::move(partial_page));
 }
 
 }  // namespace tickwire

@@ -15,8 +15,9 @@ using EventPartReader =
 // last source is the primary, since only that knows where the saved events end. A timeout makes the
 // parts smaller. `handle_progress` gets the incomplete page after each part that adds events.
 // `callback` gets the complete page, or the primary's failure.
+// `partial_page` is the progress of an earlier fetch for `request`, which this one continues.
 void fetch_event_page(const ReadEventsRequest& request, std::vector<EventPartReader> sources,
                       Callback<EventPage> handle_progress,
-                      Callback<Result<ServeResponse>> callback);
+                      Callback<Result<ServeResponse>> callback, EventPage partial_page = {});
 
 }  // namespace tickwire

@@ -196,7 +196,7 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
     // The first attempt may go to a cached primary that has failed, and must give up on it quickly.
     if (++attempt_count_ > 1 && events != nullptr) {
       fetch_event_page(*events, list_event_sources(), bind_method(&Forwarding::keep_partial_page),
-                       bind_method(&Forwarding::handle_reply));
+                       bind_method(&Forwarding::handle_reply), partial_page_);
     } else if (is_queued_for_tick(request_)) {
       // A call to a failed primary has an unknown outcome, so a harmless one goes first. Its
       // quorum read also excludes a primary whose match the other voters have aborted.
@@ -227,8 +227,8 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
   }
 
   void keep_partial_page(EventPage page) {
-    if (page.events.size() > partial_event_count_) {
-      partial_event_count_ = page.events.size();
+    if (page.events.size() > partial_page_.events.size()) {
+      partial_page_ = page;
       operation_->set_timeout_response({.body = std::move(page)});
     }
   }
@@ -337,7 +337,7 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
   MatchConfig record_;  // Its primary gets the current attempt.
   std::vector<Peer> reachable_voters_;
   std::size_t attempt_count_ = 0;
-  std::size_t partial_event_count_ = 0;
+  EventPage partial_page_;
 };
 
 }  // namespace

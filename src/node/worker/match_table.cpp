@@ -328,11 +328,9 @@ bool MatchTable::run_next_task() {
   }
   TaskSelector<HostedMatch> selector(
       now, kMaxTaskLateness + from_seconds(get_cost_model().get_recent_costs().primary_tick));
-  // On a worker that is far behind, a round of all matches can take longer than the failure
-  // timeout.
-  const TimePoint overdue_heartbeat_time = now - context_.options.failure_timeout / 4;
   for (const auto& match : matches_) {
-    if (match->get_heartbeat_time() < overdue_heartbeat_time) {
+    // On a worker that is behind, a round of all matches can outlast the standbys' timeout.
+    if (match->get_heartbeat_time() < now) {
       match->send_heartbeat();
       return true;
     }

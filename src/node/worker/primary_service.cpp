@@ -74,8 +74,13 @@ void read_events(const ReadEventsRequest& request, HostedMatch& match,
       match.find_match()->get_event_log().count_saved_events(match.get_replica().get_saved_tick()) +
       1;
   const EventSequence first = std::min(request.first_sequence, saved_end);
+  const EventSequence end = std::min(saved_end, first + request.limit);
+  constexpr EventSequence kMaxSmallPageEventCount = 64;
+  if (end - first > kMaxSmallPageEventCount) {
+    match.announce_transfer();
+  }
   match.find_events()->read_events(
-      first, std::min(saved_end, first + request.limit), EventPageBuilder::kMaxPageBytes,
+      first, end, EventPageBuilder::kMaxPageBytes,
       [respond, limit = request.limit](const Result<EventLog>& events) {
         if (!events.is_ok()) {
           respond({Outcome::kAnswered, {events.get_status()}});

@@ -59,6 +59,12 @@ void raise_descriptor_limit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
+    // When the kernel doubles the descriptor table of a process with several threads, each thread
+    // that opens a descriptor waits for an RCU grace period, about 40 ms. The table never shrinks.
+    constexpr rlim_t kTableSize = 1 << 16;
+    const FileDescriptor source(eventfd(0, EFD_CLOEXEC));
+    const FileDescriptor last(fcntl(source.get(), F_DUPFD_CLOEXEC,
+                                    static_cast<int>(std::min(limit.rlim_cur, kTableSize) - 1)));
   }
 }
 

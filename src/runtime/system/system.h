@@ -32,7 +32,7 @@ Status make_system_error(std::string_view operation);
 void set_thread_name(const std::string& name);
 // Makes the calling thread's timeouts expire on time, not up to 50 us late.
 void minimize_timer_slack();
-// Raises the soft limit on open file descriptors to the hard limit.
+// Raises the soft limit on open file descriptors to the hard limit, and allocates their table.
 void raise_descriptor_limit();
 
 Result<std::string> read_file(const std::filesystem::path& path);

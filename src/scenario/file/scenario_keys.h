@@ -33,6 +33,7 @@ inline constexpr auto kFaultActionNames = std::to_array<std::string_view>({"kill
                                                                            "slow_disk",
                                                                            "disk_full",
                                                                            "cpu_overload",
+                                                                           "cpu_steal",
                                                                            "slow_network",
                                                                            "clock_jump",
                                                                            "blackout",

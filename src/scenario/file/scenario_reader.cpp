@@ -179,6 +179,12 @@ class ScenarioReader {
     if (fault.repeat_every_s > 0 && fault.repeat_every_s < kMinRepeatSeconds) {
       table.reject_value("repeat_every_s", fmt::format("0, or at least {}", kMinRepeatSeconds));
     }
+    if (fault.action == FaultAction::kCpuSteal && (fault.share <= 0 || fault.share >= 1)) {
+      table.reject_value("share", "above 0 and below 1 for the action \"cpu_steal\"");
+    }
+    if (fault.action == FaultAction::kCpuSteal && fault.delay_ms < 1) {
+      table.reject_value("delay_ms", "at least 1 for the action \"cpu_steal\"");
+    }
     if (has_targets(fault.action) && !get_store_member_state(fault.action) &&
         std::ranges::any_of(fault.targets, is_store_target)) {
       table.reject_value("target", fmt::format("targets other than the store for the action \"{}\"",

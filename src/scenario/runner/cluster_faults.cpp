@@ -1,5 +1,6 @@
 #include "scenario/runner/cluster_faults.h"
 
+#include <cmath>
 #include <set>
 
 namespace tickwire {
@@ -51,10 +52,12 @@ bool disables_replicas(const Fault& fault, const Scenario& scenario) {
   }
 }
 
-ClusterFaults::ClusterFaults(const ClusterSection& cluster, ScenarioHost& host, Scheduler& timers)
+ClusterFaults::ClusterFaults(const ClusterSection& cluster, ScenarioHost& host, Scheduler& timers,
+                             std::uint64_t seed)
     : cluster_(cluster),
       host_(host),
       timers_(timers),
+      random_(seed),
       nodes_(cluster.get_total_node_count()),
       store_members_(cluster.store_member_count) {}
 
@@ -71,8 +74,32 @@ bool ClusterFaults::start_node_fault(int node_index, const Fault& fault, TimePoi
   if (fault.action == FaultAction::kDrain) {
     node.drains.push_back({timers_.get_now(), kNever});
   }
+  if (fault.action == FaultAction::kCpuSteal) {
+    schedule_stall(node_index, fault, end_time);
+  }
   add_node_fault(node_index, fault, end_time);
   return true;
+}
+
+void ClusterFaults::schedule_stall(int node_index, const Fault& fault, TimePoint end_time) {
+  const auto draw_duration = [&](double mean_ms) {
+    return from_milliseconds(-mean_ms * std::log1p(-random_.draw_real()));
+  };
+  const TimePoint start_time =
+      timers_.get_now() + draw_duration(fault.delay_ms * (1 - fault.share) / fault.share);
+  if (start_time >= end_time) {
+    return;
+  }
+  timers_.run_at(start_time, [this, node_index] {
+    ++nodes_[node_index].stall_count;
+    update_node(node_index);
+  });
+  timers_.run_at(std::min(start_time + draw_duration(fault.delay_ms), end_time),
+                 [this, node_index, fault, end_time] {
+                   --nodes_[node_index].stall_count;
+                   update_node(node_index);
+                   schedule_stall(node_index, fault, end_time);
+                 });
 }
 
 void ClusterFaults::start_store_fault(int member_index, const Fault& fault, TimePoint end_time) {
@@ -155,7 +182,7 @@ void ClusterFaults::add_node_fault(int node_index, const Fault& fault, TimePoint
 
 void ClusterFaults::update_node(int node_index) {
   Node& node = nodes_[node_index];
-  NodeConditions conditions;
+  NodeConditions conditions{.is_paused = node.stall_count > 0};
   bool is_stopped = false;
   for (const AppliedFault& applied : node.faults) {
     if (applied.interval.contains(timers_.get_now())) {

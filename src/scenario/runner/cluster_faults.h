@@ -7,6 +7,7 @@
 
 #include "node/services/scheduler.h"
 #include "scenario/runner/scenario_host.h"
+#include "tickwire/random.h"
 
 namespace tickwire {
 
@@ -31,7 +32,8 @@ struct AppliedFault {
 class ClusterFaults {
  public:
   // `host` and `timers` must outlive this object.
-  ClusterFaults(const ClusterSection& cluster, ScenarioHost& host, Scheduler& timers);
+  ClusterFaults(const ClusterSection& cluster, ScenarioHost& host, Scheduler& timers,
+                std::uint64_t seed);
 
   // Returns false if the fault has no effect, because the node's process has ended already.
   bool start_node_fault(int node_index, const Fault& fault, TimePoint end_time);
@@ -60,6 +62,7 @@ class ClusterFaults {
     // it holds replicas that no other machine can take, or results that the store lacks.
     std::vector<TimeInterval> drains;
     NodeConditions conditions;
+    int stall_count = 0;                     // The `cpu_steal` faults that stop it now.
     std::optional<FaultAction> stop_action;  // Set from the stop until the restart.
   };
   struct StoreMember {
@@ -68,12 +71,15 @@ class ClusterFaults {
   };
 
   void add_node_fault(int node_index, const Fault& fault, TimePoint end_time);
+  // Alternates the running periods and the stalls of a `cpu_steal` until `end_time`.
+  void schedule_stall(int node_index, const Fault& fault, TimePoint end_time);
   void update_node(int node_index);
   void update_store_member(int member_index);
 
   ClusterSection cluster_;
   ScenarioHost& host_;
   Scheduler& timers_;
+  Random random_;
   std::vector<Node> nodes_;
   std::vector<StoreMember> store_members_;
   std::vector<TimeInterval> full_store_intervals_;

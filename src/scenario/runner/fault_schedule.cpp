@@ -351,7 +351,8 @@ std::vector<int> FaultSchedule::list_witness_nodes() const {
 void FaultSchedule::handle_primary_fault(TrackedMatch& match, const Fault& fault) {
   const FaultAction action = fault.action;
   const TimePoint now = state_.get_now();
-  if (action != FaultAction::kSlowDisk && action != FaultAction::kDiskFull) {
+  if (action != FaultAction::kSlowDisk && action != FaultAction::kDiskFull &&
+      action != FaultAction::kCpuSteal) {
     roster_.exclude_match(match, {now, now + kPrimaryFaultTimeout});
   }
   match.primary_fault_times.push_back(now);

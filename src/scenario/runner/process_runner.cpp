@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "local_cluster/child_process.h"
+#include "runtime/system/process_usage.h"
 #include "scenario/check/disk_journals.h"
 #include "scenario/report/report.h"
 #include "scenario/runner/run_schedule.h"
@@ -57,6 +58,13 @@ Status copy_directory(const fs::path& source, const fs::path& destination) {
                : Status();
 }
 
+void signal_descendants(pid_t pid, int signal_number) {
+  for (const pid_t child : list_child_processes(pid)) {
+    kill(child, signal_number);
+    signal_descendants(child, signal_number);
+  }
+}
+
 class ProcessHost final : public RealTimeHost {
  public:
   ProcessHost(const Scenario& scenario, const Application& application, LocalCluster& cluster,
@@ -74,7 +82,11 @@ class ProcessHost final : public RealTimeHost {
     }
   }
 
+  // A fault may outlast the run, and stopped game processes would outlive their node.
+  ~ProcessHost() override { continue_game_processes(); }
+
   ServerStatistics stop_cluster() {
+    continue_game_processes();
     cluster_.stop();
     for (std::size_t index = 0; index < nodes_.size(); ++index) {
       for (const WorkerReport& report : cluster_.read_node_reports(index)) {
@@ -119,7 +131,25 @@ class ProcessHost final : public RealTimeHost {
   void set_node_conditions(int node_index, const NodeConditions& conditions) override {
     cluster_.set_node_conditions(node_index, add_base_conditions(scenario_, conditions));
     if (std::exchange(nodes_[node_index].is_paused, conditions.is_paused) != conditions.is_paused) {
-      cluster_.signal_node(node_index, conditions.is_paused ? SIGSTOP : SIGCONT);
+      if (conditions.is_paused) {
+        cluster_.signal_node(node_index, SIGSTOP);
+        signal_game_processes(node_index, SIGSTOP);
+      } else {
+        signal_game_processes(node_index, SIGCONT);
+        cluster_.signal_node(node_index, SIGCONT);
+      }
+    }
+  }
+
+  void continue_game_processes() {
+    for (int index = 0; index < std::ssize(nodes_); ++index) {
+      signal_game_processes(index, SIGCONT);
+    }
+  }
+
+  void signal_game_processes(int node_index, int signal_number) {
+    if (cluster_.is_node_running(node_index)) {
+      signal_descendants(cluster_.get_node_pid(node_index), signal_number);
     }
   }
 
@@ -127,6 +157,9 @@ class ProcessHost final : public RealTimeHost {
     Node& node = nodes_[node_index];
     node.is_expected_to_run = false;
     node.must_restart = false;
+    if (node.is_paused && action != FaultAction::kDrain) {
+      signal_game_processes(node_index, SIGCONT);  // They must notice that their node has ended.
+    }
     cluster_.signal_node(node_index, action == FaultAction::kDrain ? SIGTERM : SIGKILL);
     if (action == FaultAction::kKillWipe || action == FaultAction::kKillStale) {
       keep_first_error(replace_disk(cluster_.get_nodes()[node_index], action));

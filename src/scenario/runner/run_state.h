@@ -132,7 +132,7 @@ struct RunState {
         measured_interval(get_measured_interval(scenario, start_time)),
         random(Random(scenario.seed + options.shard_index).draw_bits()),
         timers(start_time),
-        faults(scenario.cluster, host, timers),
+        faults(scenario.cluster, host, timers, ~scenario.seed),
         control(scenario.cluster.node_count, static_cast<int>(options.shard_index), host, timers,
                 faults, from_milliseconds(scenario.match.extra_load_cost_ms)) {}
 

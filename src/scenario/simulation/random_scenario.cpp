@@ -60,6 +60,7 @@ class ScenarioGenerator {
     draw_node_layout();
     draw_witness_faults();
     draw_store_use();
+    draw_cpu_steal();
     return std::move(scenario_);
   }
 
@@ -355,6 +356,20 @@ class ScenarioGenerator {
       fault.targets = {kStoreAll};
     }
     scenario_.duration_s = std::max(scenario_.duration_s, fault.duration_s);
+  }
+
+  // Stalls around the standbys' shortest timeout, amid the other faults. The workers of an overload
+  // have no time to lose.
+  void draw_cpu_steal() {
+    random_ = Random(Random(scenario_.seed ^ 0x57ea'0000'0000).draw_bits());
+    if (random_.draw_bool(0.92) || scenario_.simulation.extra_snapshot_cost_us > 0 ||
+        scenario_.match.extra_tick_cost_us > 0) {
+      return;
+    }
+    const double time_s = draw_number(0, scenario_.duration_s / 2);
+    Fault& fault = add_timed_fault(kCpuSteal, time_s, draw_number(0.5, 4));
+    fault.share = draw_number(0.02, 0.25);
+    fault.delay_ms = draw_number(2, 20);
   }
 
   // Overload is sized for the workers that were drawn first.
