@@ -126,3 +126,31 @@ fails in the same way with the former waivers. No test shows that the narrower o
 - `seed-limit.md`: the optimized build keeps every seed, and `ZoneLossTest` keeps its ten and both symptoms. Expected failures are not limited.
 - Not listed anywhere: only replicas propose in `CompetingProposersDecideOneRecordPerRevision`, as in the product; sanitizer builds skip
   the bounds on object counts, since they shrink the world; `UpgradeTest` expects a new error text.
+
+# Third review: quorum reads, the planner, the backend's API, the game interface and the chunk stream
+
+A model that wrote none of these changes compared each list with the diffs of `tests/`, `scenarios/` and `src/scenario/check` since
+2dcf471c. It read the diffs, and did not run the tests.
+
+## Objections
+
+| Test | Objection | State |
+| --- | --- | --- |
+| `snapshot_fuzzer` | After a loss or a rejected mutation it no longer compares any view, although a snapshot that decodes must still be exact. | Reported |
+| `LowRateLinkGetsChainedSnapshots…`, `ParityIsSentOnlyWhereLossSplitsSnapshots` | Their client requests no depth, unlike the shipped one. With a depth, the first gets 116 snapshots and fails its limit of 150. | Reported |
+| `ShortQueueDoesNotHideCongestion` | Its rate is now fixed, and nothing asserts that the lower demand still exceeds it. | Reported |
+| `FullClusterKeepsTheMinimumRateAfterAFault` | It has moved to another seed. The 100 seeds that now pass are in no test. | Reported |
+| `AllReplicasLoadConcurrentlyWhileAnotherMatchPlays` | The bound of 1,195 ticks now spans up to 20.5 s in place of 20.2 s, and half of that has no load. | Reported |
+| `SessionTracker` (not listed) | It skips the inputs of any seat without a session, and not only those of AI players. | Reported |
+
+## Accepted
+
+- `quorum-reads.md`: the two dropped commands expected the answer that was the bug. The clients' events show the same progress, and the
+  minority's refusals are tested for more requests than before.
+- `move-planner.md`: the five former expected failures have the same scenarios, limits and seeds. Not listed: the checks have a new mark,
+  `PlayContinuesIfNoMachineCanReplaceTheStandby`. It covers a subset of the removed `SlowOnlyStandbyIsReplaced`.
+- `backend-api.md` and `operations.md`: all entries.
+- `game-interface.md`: the other entries. `NewLevelIsLoadedOnOneNodeFirst` tested a deleted mechanism.
+- `chunk-stream.md`: the other entries. The limits on header bytes follow the format, and are no promise. The decoder's memory limit has
+  grown, but it counts more, and the total has fallen. The larger worlds restore their tests' triggers. `OtherProtocolVersionIsRejected`
+  now rejects every older version, which is an incompatible change and not a weaker test.
