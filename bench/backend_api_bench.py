@@ -17,6 +17,7 @@ import urllib.parse
 from typing import Any, Optional
 
 Json = dict[str, Any]
+Histogram = dict[float, int]  # Cumulative counts, by upper limit.
 SMALL_WORLD = {"projectile_count": 12, "bouncing_count": 4, "steered_count": 2}
 
 
@@ -151,14 +152,25 @@ async def measure_filters(cluster: Cluster, row_count: int) -> None:
         print_latencies(f"list ?{query} ({match_count / 200:.0f} per page)", latencies)
 
 
+def print_tick_delays(name: str, periods: list[tuple[Histogram, Histogram]]) -> None:
+    counts = {limit: sum(end[limit] - start[limit] for start, end in periods)
+              for limit in periods[0][0]}
+    tick_count = counts[float("inf")]
+    p50, p99, longest = (
+        1000 * min(limit for limit in counts if counts[limit] >= share * tick_count)
+        for share in (.5, .99, 1))
+    print(f"{name}: {tick_count} ticks started within p50 {p50:g}, p99 {p99:g}, max {longest:g} ms",
+          flush=True)
+
+
 async def measure_waiting(cluster: Cluster, request_count: int) -> None:
     """Alternates periods without and with waiting requests, all of which node 0 receives."""
     match_ids = [await cluster.create_match({}) for _ in range(8)]
     cursor = (await cluster.call(0, "completions"))["next_cursor"]
     paths = [f"matches/{match_id}/events?wait_s=60&types=announcement" for match_id in match_ids]
 
-    async def read_tick_delays() -> dict[float, int]:
-        counts: dict[float, int] = {}
+    async def read_tick_delays() -> Histogram:
+        counts: Histogram = {}
         for node_index in range(len(cluster.nodes)):
             for limit, count in re.findall(r'tick_start_delay_seconds_bucket\{.*le="(.*?)"\} (\d+)',
                                            await cluster.fetch_text(node_index, "/metrics")):
@@ -166,13 +178,20 @@ async def measure_waiting(cluster: Cluster, request_count: int) -> None:
         return counts
 
     first_sequences = [1] * len(paths)
-    for count in 3 * (0, request_count):
+    for count in 3 * (0, 16, request_count):
         before = await read_tick_delays()
-        tasks = [asyncio.create_task(cluster.call(
-            0, f"completions?wait_s=15&cursor={cursor}" if index % 2 else
-            f"{paths[index // 2 % 8]}&first_sequence={first_sequences[index // 2 % 8]}"))
-            for index in range(count)]
-        await asyncio.sleep(15)
+        tasks = []
+        for index in range(count):
+            tasks.append(asyncio.create_task(cluster.call(
+                0, f"completions?wait_s=15&cursor={cursor}" if index % 2 else
+                f"{paths[index // 2 % 8]}&first_sequence={first_sequences[index // 2 % 8]}")))
+            # A node keeps only 1,024 connections that have not sent their request yet.
+            if index % 100 == 99:
+                await asyncio.sleep(0.02)
+        await asyncio.sleep(1)
+        arrived = await read_tick_delays()
+        await asyncio.sleep(12)
+        waited = await read_tick_delays()
         for index, match_id in enumerate(match_ids):
             await cluster.call(1, f"matches/{match_id}/commands", {"command": "say now"})
         pages = await asyncio.gather(*tasks)
@@ -181,14 +200,9 @@ async def measure_waiting(cluster: Cluster, request_count: int) -> None:
         for index, path in enumerate(paths):
             page = await cluster.call(1, f"{path}&first_sequence={first_sequences[index]}")
             first_sequences[index] = page["next_sequence"]
-        after = await read_tick_delays()
-        counts = {limit: after[limit] - before[limit] for limit in sorted(after)}
-        tick_count = counts[float("inf")]
-        p50, p99, longest = (
-            1000 * min(limit for limit in counts if counts[limit] >= share * tick_count)
-            for share in (.5, .99, 1))
-        print(f"{count} waiting requests: {tick_count} ticks started within p50 {p50:g}, "
-              f"p99 {p99:g}, max {longest:g} ms", flush=True)
+        print_tick_delays(f"{count} requests wait", [(arrived, waited)])
+        print_tick_delays("  while they arrive and are answered",
+                          [(before, arrived), (waited, await read_tick_delays())])
 
 
 def main() -> None:

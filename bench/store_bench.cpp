@@ -16,6 +16,7 @@ namespace tickwire {
 namespace {
 
 // A ten-minute arena match has about as many events and bytes.
+constexpr double kFeedReadRate = 10;
 constexpr EventSequence kEventCount = 12'000;
 constexpr EventSequence kPageEventCount = 1'500;
 constexpr std::size_t kPayloadBytes = 18;
@@ -88,6 +89,7 @@ class Benchmark {
     };
     start_threads("lag of ids", 32, options_.id_rate, &Benchmark::register_id);
     start_threads("lag of results", 16, options_.result_rate, &Benchmark::finish_match);
+    start_threads("lag of feed", 1, kFeedReadRate, &Benchmark::read_feed);
     start_threads("lag of ends", options_.ends_matches ? 8 : 0,
                   options_.id_rate / static_cast<double>(kEndsPerReport),
                   &Benchmark::end_unused_matches);
@@ -187,6 +189,13 @@ class Benchmark {
     call_store(client, "acknowledge", StoreAcknowledge{match_id});
   }
 
+  void read_feed(StoreClient& client, std::uint64_t /*number*/) {
+    const StoredCompletions page = call_store(
+        client, "feed", StoreReadCompletions{feed_cursor_, /*includes_acknowledged=*/true});
+    check(!page.has_restarted, "the feed has lost its cursor");
+    feed_cursor_ = page.next_cursor;
+  }
+
   void prune_and_list(StoreClient& client, std::uint64_t number) {
     call_store(client, "prune", StorePrune{24h});
     call_store(client, "list", StoreListMatches{make_match_id('l', number)});
@@ -219,6 +228,7 @@ class Benchmark {
   EventLog events_;
   std::vector<Bytes> payloads_;
   std::vector<UploadPage> pages_;
+  FeedCursor feed_cursor_;
   std::mutex mutex_;
   std::map<std::string, Histogram> latencies_ms_;
 };

@@ -56,7 +56,8 @@ struct SeatChange {
   return {.kind = SeatChange::Kind::kLeave, .player = player, .leave_reason = LeaveReason::kKicked};
 }
 
-// Keeps a player's seat free for `player_id` until it joins, or until `end_tick`.
+// Keeps a player's seat for `player_id` until its next join, rejoin or kick, or until `end_tick`.
+// It outlasts a seat that the player holds now.
 struct SeatReservation {
   std::string player_id;
   Tick end_tick = 0;  // 0 cancels the reservation, and counts as a kick.

@@ -78,9 +78,13 @@ std::size_t SeatTable::count_spectators() const {
 }
 
 std::size_t SeatTable::count_free_seats(Tick tick) const {
-  const auto reserved_count = static_cast<std::size_t>(
-      std::ranges::count_if(reservations_, [&](const auto& entry) { return tick < entry.second; }));
-  return player_capacity_ - std::min(count_players() + reserved_count, player_capacity_);
+  std::ptrdiff_t count =
+      static_cast<std::ptrdiff_t>(player_capacity_) -
+      std::ranges::count_if(reservations_, [&](const auto& entry) { return tick < entry.second; });
+  count -= std::ranges::count_if(get_seats().first(player_capacity_), [&](const Seat& seat) {
+    return seat.has_client() && !has_reservation(seat.player_id, tick);
+  });
+  return static_cast<std::size_t>(std::max<std::ptrdiff_t>(count, 0));
 }
 
 bool SeatTable::has_reservation(std::string_view player_id, Tick tick) const {
@@ -94,9 +98,8 @@ void SeatTable::apply_reservations(const Frame& frame) {
   }
   for (const auto& [player_id, end_tick] : frame.reservations) {
     if (end_tick == 0) {
-      reservations_.erase(player_id);
       record_kick(player_id, {frame.term, frame.tick});
-    } else if (!find_player(player_id)) {
+    } else {
       Tick& tick = reservations_[player_id];
       tick = std::max(tick, end_tick);
     }
@@ -128,12 +131,14 @@ bool SeatTable::apply_change(const SeatChange& change, FramePosition position,
       return false;
     }
     seat = Seat{.player_id = change.player_id};
-    reservations_.erase(change.player_id);
   } else if (change.kind == SeatChange::Kind::kAiJoin) {
     seat = {};
   }
   if (change.kind == SeatChange::Kind::kJoin || change.kind == SeatChange::Kind::kRejoin) {
     start_session(seat, change, position.tick, next_event);
+    if (!is_spectator(change.player)) {
+      reservations_.erase(seat.player_id);
+    }
   }
   if (change.kind == SeatChange::Kind::kLeave) {
     seat.leave_reason = change.leave_reason;
@@ -183,6 +188,7 @@ void SeatTable::record_kick(const std::string& player_id, FramePosition position
     });
   }
   kicks_[player_id] = position;
+  reservations_.erase(player_id);
 }
 
 std::optional<FramePosition> SeatTable::find_kick(std::string_view player_id) const {

@@ -1,60 +1,36 @@
 #include "store/completion_feed.h"
 
 #include <algorithm>
-#include <set>
+#include <map>
 
 namespace tickwire {
 namespace {
 
-// The values of tickwire_completions.state. The `feed_index` of a delayed entry is its due time.
-constexpr int kDelayed = 0;
-constexpr int kUnacknowledged = 1;
-constexpr int kAcknowledged = 2;
+// The bits of tickwire_completions.state. The `feed_index` of a pending entry is its due time.
+constexpr int kAcknowledged = 1;
+constexpr int kPending = 2;
 
 // Each entry takes two queries.
 constexpr std::size_t kMaxEntriesPerRequest = 100;
 
-// The lock lasts until the commit is replicated, so entries become visible in the order of their
-// indices. It is the transaction's last lock, and is sent together with the commit.
-void append_entry(SqlTransaction& transaction, WallTime now, const std::string& match_id,
-                  std::size_t ordinal) {
-  transaction.run_before_commit([=, &transaction] {
-    transaction.enqueue("SELECT tickwire_lock('/completions')");
-    transaction.enqueue(
-        "INSERT INTO tickwire_feed_heads SELECT max(feed_index) + 1, $1 FROM tickwire_feed_heads",
-        now);
-    transaction.enqueue(
-        R"(INSERT INTO tickwire_completions
-           SELECT match_id, ordinal, CASE WHEN acknowledgement_time = 0 THEN $3 ELSE $4 END,
-                  (SELECT max(feed_index) FROM tickwire_feed_heads)
-           FROM tickwire_matches WHERE match_id = $1 AND ordinal = $2
-           ON CONFLICT (match_id, ordinal)
-           DO UPDATE SET state = excluded.state, feed_index = excluded.feed_index)",
-        match_id, ordinal, kUnacknowledged, kAcknowledged);
-  });
-}
+// The due time, the match id and the ordinal.
+using PendingEntry = std::tuple<WallTime, std::string, std::size_t>;
 
-// An entry that is due implausibly late was written by a server with another clock.
-std::set<std::tuple<std::string, std::size_t>> list_due_entries(SqlTransaction& transaction,
-                                                                WallTime now, std::size_t limit) {
-  const auto entries = transaction.execute<std::string, std::size_t>(
-      R"(SELECT match_id, ordinal FROM tickwire_completions
+// Returns up to `limit` for each state. An entry that is due implausibly late was written by a
+// server with another clock.
+std::vector<PendingEntry> list_due_entries(SqlTransaction& transaction, WallTime now,
+                                           bool includes_acknowledged, std::size_t limit) {
+  std::vector<PendingEntry> entries;
+  for (int state = kPending; state <= kPending + (includes_acknowledged ? kAcknowledged : 0);
+       ++state) {
+    std::ranges::move(transaction.execute<WallTime, std::string, std::size_t>(
+                          R"(SELECT feed_index, match_id, ordinal FROM tickwire_completions
          WHERE state = $1 AND feed_index NOT BETWEEN $2 + 1 AND $3 ORDER BY feed_index LIMIT $4)",
-      kDelayed, now, now + 2 * kUploadGracePeriod, limit);
-  return {entries.begin(), entries.end()};
-}
-
-void append_due_entries(SqlTransaction& transaction, WallTime now) {
-  for (const auto& [match_id, ordinal] :
-       list_due_entries(transaction, now, kMaxEntriesPerRequest)) {
-    transaction.enqueue("SELECT tickwire_lock($1)", match_id);
-    const auto states = transaction.execute<int>(
-        "SELECT state FROM tickwire_completions WHERE match_id = $1 AND ordinal = $2", match_id,
-        ordinal);
-    if (!states.empty() && std::get<0>(states.front()) == kDelayed) {
-      append_entry(transaction, now, match_id, ordinal);
-    }
+                          state, now, now + 2 * kUploadGracePeriod, limit),
+                      std::back_inserter(entries));
   }
+  std::ranges::sort(entries);
+  return entries;
 }
 
 FeedCursor read_end_cursor(SqlTransaction& transaction) {
@@ -66,6 +42,30 @@ FeedCursor read_end_cursor(SqlTransaction& transaction) {
   }
   const auto& [index, time] = rows.front();
   return {index, index, time};
+}
+
+// The lock lasts until the commit is replicated, so entries become visible in the order of their
+// indices. Only readers take it, so it delays no upload.
+void append_due_entries(SqlTransaction& transaction, WallTime now, bool includes_acknowledged) {
+  if (list_due_entries(transaction, now, includes_acknowledged, 1).empty()) {
+    return;
+  }
+  transaction.enqueue("SELECT tickwire_lock('/completions')");
+  std::uint64_t last_index = read_end_cursor(transaction).index;
+  // All transactions change rows in the order of their ids, to avoid deadlocks.
+  std::map<std::pair<std::string, std::size_t>, std::uint64_t> indices;
+  for (const auto& [time, match_id, ordinal] :
+       list_due_entries(transaction, now, includes_acknowledged, kMaxEntriesPerRequest)) {
+    indices[{match_id, ordinal}] = ++last_index;
+  }
+  for (const auto& [key, index] : indices) {
+    transaction.enqueue(R"(UPDATE tickwire_completions SET state = state - $3, feed_index = $4
+                           WHERE match_id = $1 AND ordinal = $2 AND (state & $3) <> 0)",
+                        key.first, key.second, kPending, index);
+  }
+  if (!indices.empty()) {
+    transaction.enqueue("INSERT INTO tickwire_feed_heads VALUES ($1, $2)", last_index, now);
+  }
 }
 
 // A restored store gives the lost indices to other entries, at other times.
@@ -93,46 +93,53 @@ void update_completion(SqlTransaction& transaction, const ClusterRow& cluster,
       row.is_complete && match.is_acknowledged && !was_acknowledged;
   if (!is_changed) {
     if (was_acknowledged != match.is_acknowledged) {
-      transaction.enqueue(R"(UPDATE tickwire_completions SET state = $3
-                             WHERE match_id = $1 AND ordinal = $2 AND state <> $4)",
-                          match.match_id, row.ordinal, kAcknowledged, kDelayed);
+      transaction.enqueue(
+          "UPDATE tickwire_completions SET state = state | $3 WHERE match_id = $1 AND ordinal = $2",
+          match.match_id, row.ordinal, kAcknowledged);
     }
   } else if (match.get_phase() == MatchPhase::kRunning || has_acknowledged_itself) {
     if (previous != nullptr && previous->match.get_phase() != MatchPhase::kRunning) {
       transaction.enqueue("DELETE FROM tickwire_completions WHERE match_id = $1 AND ordinal = $2",
                           match.match_id, row.ordinal);
     }
-  } else if (row.is_complete) {
-    append_entry(transaction, cluster.now, match.match_id, row.ordinal);
   } else {
+    // A further change does not postpone a pending entry.
     transaction.enqueue(R"(INSERT INTO tickwire_completions AS stored VALUES ($1, $2, $3, $4)
-                           ON CONFLICT (match_id, ordinal)
-                           DO UPDATE SET state = $3, feed_index = $4 WHERE stored.state <> $3)",
-                        match.match_id, row.ordinal, kDelayed, cluster.now + kUploadGracePeriod);
+                           ON CONFLICT (match_id, ordinal) DO UPDATE SET state = $3, feed_index =
+                             CASE WHEN stored.state >= $5 AND stored.feed_index < $4
+                                  THEN stored.feed_index ELSE $4 END)",
+                        match.match_id, row.ordinal,
+                        kPending | (match.is_acknowledged ? kAcknowledged : 0),
+                        cluster.now + (row.is_complete ? 0s : kUploadGracePeriod), kPending);
   }
 }
 
-FeedHead read_feed_head(SqlTransaction& transaction, const ClusterRow& cluster) {
-  return {read_end_cursor(transaction), !list_due_entries(transaction, cluster.now, 1).empty()};
+FeedHead read_feed_head(SqlTransaction& transaction, const ClusterRow& cluster,
+                        const StoreGetFeedHead& request) {
+  // In this order, an entry that another node appends meanwhile is seen in one of its states.
+  const bool has_due_entry =
+      !list_due_entries(transaction, cluster.now, request.includes_acknowledged, 1).empty();
+  return {read_end_cursor(transaction), has_due_entry};
 }
 
 StoredCompletions read_completions(SqlTransaction& transaction, const ClusterRow& cluster,
                                    const StoreReadCompletions& request) {
+  append_due_entries(transaction, cluster.now, request.includes_acknowledged);
   StoredCompletions page{.next_cursor = read_end_cursor(transaction),
                          .has_restarted = !is_cursor_valid(transaction, request.cursor)};
   const std::size_t limit = std::clamp<std::size_t>(request.limit, 1, kMaxEntriesPerRequest);
   // One statement, so that a concurrent acknowledgement cannot hide an entry from both halves.
   auto entries = transaction.execute<std::uint64_t, std::string, std::size_t>(
       R"(SELECT * FROM (SELECT feed_index, match_id, ordinal FROM tickwire_completions
-                        WHERE state = $3 AND feed_index > $1 AND feed_index <= $2
-                        ORDER BY feed_index LIMIT $4) AS unacknowledged
+                        WHERE state = 0 AND feed_index > $1 AND feed_index <= $2
+                        ORDER BY feed_index LIMIT $3) AS unacknowledged
          UNION ALL
          SELECT * FROM (SELECT feed_index, match_id, ordinal FROM tickwire_completions
-                        WHERE state = $5 AND feed_index > $1 AND feed_index <= $2
-                        ORDER BY feed_index LIMIT $6) AS acknowledged
+                        WHERE state = $4 AND feed_index > $1 AND feed_index <= $2
+                        ORDER BY feed_index LIMIT $5) AS acknowledged
          ORDER BY feed_index)",
-      page.has_restarted ? 0 : request.cursor.index, page.next_cursor.head_index, kUnacknowledged,
-      limit + 1, kAcknowledged, request.includes_acknowledged ? limit + 1 : 0);
+      page.has_restarted ? 0 : request.cursor.index, page.next_cursor.head_index, limit + 1,
+      kAcknowledged, request.includes_acknowledged ? limit + 1 : 0);
   if (entries.size() > limit) {
     entries.resize(limit);
     page.next_cursor.index = std::get<0>(entries.back());
@@ -141,20 +148,34 @@ StoredCompletions read_completions(SqlTransaction& transaction, const ClusterRow
   for (const auto& [index, match_id, ordinal] : entries) {
     for (MatchRow& row : select_match_rows(transaction, "WHERE match_id = $1 AND ordinal = $2",
                                            match_id, ordinal)) {
-      if (row.match.get_phase() != MatchPhase::kRunning) {
+      if (row.has_final_record() || (row.match.is_unresolved && !cluster.is_recovering)) {
         std::optional<StoredResult> result = read_complete_result(transaction, row);
         page.entries.push_back({std::move(row.match), std::move(result)});
       }
     }
   }
-  append_due_entries(transaction, cluster.now);
   return page;
+}
+
+void repeat_unresolved_entries(SqlTransaction& transaction, const ClusterRow& cluster) {
+  for (const auto& [match_id, ordinal] : transaction.execute<std::string, std::size_t>(
+           R"(SELECT match_id, ordinal FROM tickwire_unfinished_matches AS unfinished
+              WHERE (SELECT 1 FROM tickwire_completions AS entry
+                     WHERE entry.match_id = unfinished.match_id
+                       AND entry.ordinal = unfinished.ordinal) = 1
+              ORDER BY match_id, ordinal)")) {
+    transaction.enqueue(R"(UPDATE tickwire_completions SET state = state | $3, feed_index = $4
+                           WHERE match_id = $1 AND ordinal = $2)",
+                        match_id, ordinal, kPending, cluster.now + kUploadGracePeriod);
+  }
 }
 
 bool prune_feed_heads(SqlTransaction& transaction, WallTime watermark, std::size_t limit) {
   return transaction
              .execute(R"(DELETE FROM tickwire_feed_heads
-                         WHERE feed_index < (SELECT min(feed_index) FROM tickwire_feed_heads) + $2
+                         WHERE feed_index <= (SELECT max(feed_index) FROM (
+                                 SELECT feed_index FROM tickwire_feed_heads
+                                 ORDER BY feed_index LIMIT $2) AS oldest)
                            AND feed_index < (SELECT max(feed_index) FROM tickwire_feed_heads)
                            AND append_time < $1
                          RETURNING feed_index)",

@@ -169,15 +169,24 @@ class RequestHandler {
   }
 
   Response operator()(const StoreListMatches& request) {
-    return {search_matches(transaction_, request)};
+    // As in a lookup, no match counts as unresolved in recovery mode.
+    if (cluster_.is_recovering && request.filter.phase == MatchPhase::kUnresolved) {
+      return Status(StatusCode::kUnavailable,
+                    "the store is in recovery mode, so it may lack the outcomes of matches");
+    }
+    StoredMatches page = search_matches(transaction_, request);
+    for (StoredMatch& match : page.matches) {
+      match.is_unresolved &= !cluster_.is_recovering;
+    }
+    return {std::move(page)};
   }
 
   Response operator()(const StoreReadCompletions& request) {
     return {read_completions(transaction_, cluster_, request)};
   }
 
-  Response operator()(const StoreGetFeedHead& /*request*/) {
-    return {read_feed_head(transaction_, cluster_)};
+  Response operator()(const StoreGetFeedHead& request) {
+    return {read_feed_head(transaction_, cluster_, request)};
   }
 
   Response operator()(const StoreExchangeEventTypes& request) {
@@ -268,6 +277,9 @@ class RequestHandler {
   }
 
   Response operator()(const StoreSetRecoveryMode& request) {
+    if (cluster_.is_recovering && !request.is_recovering) {
+      repeat_unresolved_entries(transaction_, cluster_);
+    }
     cluster_.is_recovering = request.is_recovering;
     if (request.is_recovering) {
       cluster_.recovery_time = cluster_.now;

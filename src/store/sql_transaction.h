@@ -2,7 +2,6 @@
 
 #include <array>
 #include <chrono>
-#include <functional>
 #include <tuple>
 
 #include "store/sql_connection.h"
@@ -65,9 +64,6 @@ class SqlTransaction {
     return {to_parameter(parameters)...};
   }
 
-  // For statements that take a contended lock.
-  void run_before_commit(std::function<void()> step) { last_steps_.push_back(std::move(step)); }
-
   void fail(const Status& error) {
     if (status_.is_ok()) {
       status_ = error;
@@ -78,9 +74,6 @@ class SqlTransaction {
   // PostgreSQL can show a commit that no standby has, and a deposed primary still answers reads.
   // The log is replicated in order, so one replicated write confirms all that was read before it.
   Status commit() {
-    for (const std::function<void()>& step : last_steps_) {
-      step();
-    }
     enqueue("SELECT tickwire_confirm()");
     execute("COMMIT");
     is_committed_ = status_.is_ok();
@@ -122,7 +115,6 @@ class SqlTransaction {
 
   SqlConnection& connection_;
   Status status_;
-  std::vector<std::function<void()>> last_steps_;
   bool is_committed_ = false;
 };
 

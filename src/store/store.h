@@ -256,7 +256,8 @@ struct StoredCompletions {
   bool has_restarted = false;  // The store does not know the cursor, and has read from the start.
 };
 
-// Reads the entries after `cursor`, and then appends those that have waited for kUploadGracePeriod.
+// Appends the complete results and those that have waited for kUploadGracePeriod, and then reads
+// the entries after `cursor`.
 struct StoreReadCompletions {
   using Response = StoredCompletions;
   FeedCursor cursor{};
@@ -272,6 +273,7 @@ struct FeedHead {
 // The only request whose response is not confirmed. It writes nothing, and tells when to read.
 struct StoreGetFeedHead {
   using Response = FeedHead;
+  bool includes_acknowledged = false;
 };
 
 // Builds.

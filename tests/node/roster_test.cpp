@@ -111,6 +111,31 @@ TEST_P(RosterTest, ReservesAllOrNothingAndEndsWithAKickOrItsLifetime) {
   EXPECT_EQ(get_error(ListPlayersRequest{"m"}).get_code(), StatusCode::kFailedPrecondition);
 }
 
+TEST_P(RosterTest, ReservationOutlastsTheSeatOfADisconnectedPlayer) {
+  spec.player_capacity = 1;
+  try_join(create_with_players({{"a"}}).at(0).token);
+  players.clear();
+  const auto roster = call<RosterTokens>(ReserveSeatsRequest{"m", {{"a"}}, 300s});
+  cluster->run_for(10s);
+  EXPECT_THAT(call<PlayerList>(ListPlayersRequest{"m"}).players, SizeIs(1));
+  cluster->run_for(40s);
+  EXPECT_THAT(list_states(), ElementsAre(Pair("a", State::kReserved)));
+  EXPECT_EQ(try_join(issue_token("b")), DisconnectReason::kMatchFull);
+  EXPECT_EQ(try_join(roster.tokens.at(0).token), DisconnectReason::kNone);
+}
+
+TEST_P(RosterTest, SpectatorKeepsItsReservationAndGetsNoNewOne) {
+  spec.player_capacity = 1;
+  const std::vector<RosterToken> tokens = create_with_players({{"a"}});
+  Client& spectator = join_match({"m", "a", "", /*is_spectator=*/true}).get_client();
+  EXPECT_THAT(get_error(ReserveSeatsRequest{"m", {{"a"}}}),
+              is_error(StatusCode::kFailedPrecondition, "is a spectator"));
+  EXPECT_EQ(try_join(issue_token("b")), DisconnectReason::kMatchFull);
+  spectator.disconnect();
+  cluster->run_for(1s);
+  EXPECT_EQ(try_join(tokens.at(0).token), DisconnectReason::kNone);
+}
+
 // The delays move the roster across the tick of the join.
 TEST_P(RosterTest, LastSeatGoesToEitherAConcurrentJoinOrARoster) {
   spec.player_capacity = 1;

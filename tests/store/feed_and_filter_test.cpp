@@ -84,7 +84,6 @@ TEST_P(StoreFeedTest, IncompleteResultsFollowAfterTheGracePeriodAndAgainWhenThey
   EXPECT_THAT(read_feed(feed), IsEmpty());
   advance_time(kUploadGracePeriod + 10ms);
   EXPECT_TRUE(call(StoreGetFeedHead()).has_due_entry);
-  EXPECT_THAT(read_feed(feed), IsEmpty());
   EXPECT_THAT(read_feed(feed), ElementsAre("aborted", "unresolved"));
   EXPECT_EQ(page.entries[0].result, std::nullopt);
   EXPECT_EQ(page.entries[1].match.get_phase(), MatchPhase::kUnresolved);
@@ -95,12 +94,38 @@ TEST_P(StoreFeedTest, IncompleteResultsFollowAfterTheGracePeriodAndAgainWhenThey
   EXPECT_NE(page.entries[0].result, std::nullopt);
 }
 
+TEST_P(StoreFeedTest, ResultThatIsAcknowledgedBeforeAnyReadReachesOnlyThoseWhoIncludeIt) {
+  finish_match("a");
+  call(StoreAcknowledge{"a"});
+  EXPECT_FALSE(call(StoreGetFeedHead()).has_due_entry);
+  EXPECT_TRUE(call(StoreGetFeedHead{true}).has_due_entry);
+  finish_match("b");
+  EXPECT_THAT(read_feed(feed), ElementsAre("b"));
+  feed = {.includes_acknowledged = true};
+  EXPECT_THAT(read_feed(feed), ElementsAre("b", "a"));
+}
+
+TEST_P(StoreFeedTest, UnresolvedMatchWaitsForTheEndOfRecoveryMode) {
+  report_match({"m", 1, running, MatchActivity::kUnresolved});
+  advance_time(kUploadGracePeriod + 10ms);
+  call(StoreSetRecoveryMode{true});
+  finish_match("ended");
+  EXPECT_THAT(read_feed(feed), ElementsAre("ended"));
+  EXPECT_FALSE(call(StoreListMatches{"ended"}).matches.at(0).is_unresolved);
+  EXPECT_EQ(get_code(StoreListMatches{.filter = {MatchPhase::kUnresolved}}),
+            StatusCode::kUnavailable);
+  call(StoreSetRecoveryMode{false});
+  advance_time(kUploadGracePeriod + 10ms);
+  EXPECT_THAT(read_feed(feed), ElementsAre("m"));
+}
+
 TEST_P(StoreFeedTest, PrunedCursorRestartsAtTheRemainingEntries) {
   finish_match("pruned");
   read_feed(feed);
   call(StoreAcknowledge{"pruned"});
   finish_match("a");
   finish_match("b");
+  call(StoreReadCompletions());
   advance_time(2ms);
   call(StorePrune{});
   feed.limit = 1;

@@ -118,6 +118,15 @@ void BackendQueue::add_kick(const KickPlayerRequest& request, Entry& entry, Fram
 void BackendQueue::add_roster(const ReserveSeatsRequest& request, Entry& entry,
                               Frame& frame) const {
   const SeatTable& seats = match_.get_seat_table();
+  for (const RosterPlayer& player : request.players) {
+    if (const auto seat = seats.find_player(player.player_id); seat && seats.is_spectator(*seat)) {
+      entry.response.status =
+          make_error(StatusCode::kFailedPrecondition,
+                     R"(player "{}" is a spectator of match "{}"; it must leave first)",
+                     player.player_id, request.match_id);
+      return;
+    }
+  }
   const auto new_count = static_cast<std::size_t>(
       std::ranges::count_if(request.players, [&](const RosterPlayer& player) {
         return !seats.has_reservation(player.player_id, frame.tick) &&

@@ -5,7 +5,7 @@
 namespace tickwire {
 namespace {
 
-constexpr Duration kPollInterval = 15ms;
+constexpr Duration kPollInterval = 10ms;
 constexpr Duration kRetryDelay = 250ms;
 // A deposed primary of the store still shows its old head, but cannot confirm a read.
 constexpr Duration kRefreshInterval = 2s;
@@ -69,10 +69,12 @@ void CompletionReader::handle_page(const Key& key, const Result<StoredCompletion
   }
   if (idle_keys_.empty()) {
     idle_head_ = next_key.cursor;
+    includes_acknowledged_ = false;
     refresh_time_ = context_.get_now() + kRefreshInterval;
   } else if (idle_head_ != next_key.cursor) {
     idle_head_.reset();
   }
+  includes_acknowledged_ |= key.includes_acknowledged;
   idle_keys_.push_back(next_key);
   if (!std::exchange(is_polling_, true)) {
     poll_head();
@@ -81,7 +83,7 @@ void CompletionReader::handle_page(const Key& key, const Result<StoredCompletion
 
 void CompletionReader::poll_head() {
   context_.scheduler.run_after(kPollInterval, [this] {
-    context_.store.submit(StoreGetFeedHead{},
+    context_.store.submit(StoreGetFeedHead{includes_acknowledged_},
                           std::bind_front(&CompletionReader::handle_head, this));
   });
 }

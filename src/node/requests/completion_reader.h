@@ -40,6 +40,7 @@ class CompletionReader {
   std::optional<FeedCursor> idle_head_;  // At which all idle groups are, if they agree.
   TimePoint refresh_time_;
   bool is_polling_ = false;
+  bool includes_acknowledged_ = false;  // For any of the idle groups.
 };
 
 }  // namespace tickwire

@@ -53,7 +53,8 @@ PlayerList list_players(MatchRunner& runner, TimePoint now) {
     ++player;
   }
   for (const auto& [player_id, end_tick] : seats.get_reservations()) {
-    if (seats.has_reservation(player_id, list.tick + 1)) {
+    if (const auto seat = seats.find_player(player_id);
+        seats.has_reservation(player_id, list.tick + 1) && (!seat || seats.is_spectator(*seat))) {
       list.players.push_back({player_id});
     }
   }
