@@ -5,6 +5,7 @@
 | `SlowMachineKnownIssueTest.PlayResumesIfAThrottledPrimarysPeersLoseDatagrams`, `PlayResumesIfAThrottledPrimaryHasFiveVoters`, `SlowOnlyStandbyIsReplaced` | Now passing, in `SlowLinkTest` | Same scenarios, symptoms and 100 seeds. |
 | `SlowPeersKnownIssueTest.PlayContinuesIfAPrimaryIsThrottledAfterItsStandbysWereSlow` | Now passing, in `SlowPeersTest` | Same limit and 40 seeds. The run without slow standbys only validated the expected failure, and is gone. |
 | `ThrottledPeerKnownIssueTest.HealthyPrimaryDoesNotHandOverToItsSlowStandby` | Now passing, in `ThrottledPeerTest` | Same trigger and assertions. |
+| `FullClusterKnownIssueTest.LargeMatchesKeepTheMinimumRateAfterTheLossOfAMachine` | Now passing, as `FullClusterOfLargeMatchesTest.KeepsTheMinimumRateAfterTheLossOfAMachine` | Same shape, limit and 30 seeds. |
 | `DirectorTest.ThrottledOnlyStandbyExplainsALowRateButNoLateResumption` | Ported to `ThrottledOnlyStandbyThatCanBeReplacedExplainsNoFailure` | The low rate is no longer marked as a known issue, which is stricter. |
 | `QuickSweepTest` | Changed | It no longer rejects the mark for a throttled primary with lossy peers, because that mark is gone and such a seed now fails. |
 | `HandoverTest` (four tests), `ThrottledPrimaryTest.PrimaryThatClientsDoNotHearHandsOverToALeavingStandbyToo` | Ported | `set_probed_by_clients(true)` is now `set_probing_share(1)`. |

@@ -4,6 +4,18 @@
 
 namespace tickwire::replication {
 
+namespace {
+
+// Without a tolerance, noise in two equal loads could make both standbys decline every match, all
+// of which the first would then claim.
+constexpr int kLoadTolerancePermille = 20;
+
+bool is_worse(StandbyRank rank, StandbyRank peer_rank) {
+  return rank.is_slow != peer_rank.is_slow ? rank.is_slow : rank.load_permille > peer_rank.load_permille + kLoadTolerancePermille;
+}
+
+}  // namespace
+
 using enum TakeoverBid::Decision;
 
 void CandidateSelection::handle_peer_bid(const TakeoverBid& bid) {
@@ -20,7 +32,7 @@ bool CandidateSelection::update_decision(StandbyRank rank) {
   const bool has_peer_declined = peer_bid_->decision == kDeclined;
   TakeoverBid::Decision decision = decision_;
   if (decision == kUndecided && (is_first_standby_ || has_peer_declined)) {
-    decision = rank <= peer_bid_->rank ? kClaimed : kDeclined;
+    decision = is_worse(rank, peer_bid_->rank) ? kDeclined : kClaimed;
   } else if (is_first_standby_ && has_peer_declined) {
     decision = kClaimed;
   }

@@ -88,11 +88,14 @@ OutcomeObservation Handover::observe_outcome(TimePoint now) {
     timed_tick_ = last.tick > state_.replicated_tick ? last.tick : 0;
     timed_tick_time_ = now;
   }
+  // Without clients, a degraded machine harms nobody.
+  const bool counts_machine = (state_.rank.is_slow || state_.host.has_slow_probes()) && state_.host.get_connectivity().has_sessions;
   return {.release_delay = std::max(release_delay_, now - timed_tick_time_),
           .stall_timeout = kStallTimeoutFactor * timeout,
           .counts_probes = now >= probe_grace_end_ && !last.is_final,
-          .is_slow = state_.rank.is_slow,
-          .has_local_queue = state_.host.has_local_queue() && state_.host.has_slow_probes(),
+          .is_slow = counts_machine && state_.rank.is_slow,
+          .has_slow_probes = counts_machine && state_.host.has_slow_probes(),
+.has_local_queue = state_.host.has_local_queue(),
           .receives_clients = state_.host.get_client_receive_time() > now - timeout};
 }
 

@@ -61,12 +61,13 @@ struct StandbyHealth {
   bool has_slow_disk = false;  // The cause of `is_lagging`.
   std::uint8_t probing_percent = 0;  // Of the clients, which probe it for lack of snapshots.
   bool is_missing_clients = false;  // It could not send to every client at once.
+  bool has_slow_probes = false;  // See ReplicaHost.
   bool has_spare = false;           // It is taking over, and prepares a standby of its own.
   StandbyRank rank;
 
   TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, is_catching_up, has_load_failed,
                   first_event, is_leaving, is_lagging, has_slow_disk, probing_percent,
-                  is_missing_clients, has_spare, rank)
+                  is_missing_clients, has_slow_probes, has_spare, rank)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.

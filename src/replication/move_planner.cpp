@@ -18,6 +18,8 @@ int get_probing_percent(const StandbyObservation& standby) {
   return standby.health.is_lagging ? 0 : standby.health.probing_percent;
 }
 
+bool has_slow_probes(const StandbyObservation& standby) { return standby.health.has_slow_probes; }
+
 // A standby that is leaving can lead too: it serves the clients until it has another successor.
 bool can_succeed(const StandbyObservation& standby, HandoverReason reason) {
   const StandbyHealth& health = standby.health;
@@ -54,13 +56,19 @@ Attribution attribute_outcome(const OutcomeObservation& outcome,
   if (has_one_standby && is_late && standbys.front().health.rank.is_slow && !outcome.is_slow) {
     return {Suspect::kStandby, /*is_confirmed=*/true};
   }
-  // Late frames to one standby and a single slow probe are too weak to tell the two machines apart.
-  const bool is_degraded = outcome.is_slow || (outcome.has_local_queue && !has_one_standby);
-  if ((is_degraded && (is_late || probing_percent > kMinorityPercent)) ||
+  // One slow probe is weak evidence, because the peers may not have measured a common delay yet.
+  // With one standby, it cannot even tell the two machines apart.
+  const bool has_slow_link = !has_one_standby && outcome.has_slow_probes && outcome.has_local_queue &&
+                             !std::ranges::all_of(standbys, has_slow_probes);
+  const bool is_starving = probing_percent > kMinorityPercent;
+  if ((outcome.is_slow && (is_late || is_starving)) || (has_slow_link && is_starving) ||
       (!outcome.receives_clients && probing_percent > kMajorityPercent)) {
     return {Suspect::kPrimary, /*is_confirmed=*/true};
   }
-  if (has_one_standby && outcome.release_delay >= outcome.stall_timeout) {
+  if (has_slow_link && is_late) {
+    return {Suspect::kPrimary};
+  }
+  if (has_one_standby && (outcome.release_delay >= outcome.stall_timeout || (is_late && has_slow_probes(standbys.front()) && !outcome.has_slow_probes))) {
     return {Suspect::kStandby};
   }
   return {probing_percent > kMajorityPercent ? Suspect::kPrimary : Suspect::kNone};

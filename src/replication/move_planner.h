@@ -28,7 +28,8 @@ struct OutcomeObservation {
   Duration stall_timeout{};  // The release delay that stops the match.
   bool counts_probes = false;  // False while the clients' probes may be about another primary.
   bool is_slow = false;
-  bool has_local_queue = false;  // Its frames and its probes of two other machines are late.
+  bool has_slow_probes = false;
+  bool has_local_queue = false;
   bool receives_clients = true;  // Of any match on the worker.
 };
 

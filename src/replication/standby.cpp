@@ -173,7 +173,8 @@ AckMessage Standby::make_ack(Term term, TimePoint now) {
                      .has_slow_disk = has_slow_disk,
                      .probing_percent = state_.probing_percent,
                      .is_missing_clients = state_.is_missing_clients,
-                     .has_spare = spares_.size() > 0,
+                     .has_slow_probes = state_.host.has_slow_probes(),
+.has_spare = spares_.size() > 0,
                      .rank = state_.rank}};
 }
 

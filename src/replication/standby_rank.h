@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <compare>
 #include <cstdint>
 
 #include "common/serialization.h"
@@ -17,7 +16,7 @@ struct StandbyRank {
     return {is_slow, static_cast<std::uint16_t>(std::clamp(1000 * load, 0.0, 65535.0))};
   }
   [[nodiscard]] double get_load() const { return load_permille / 1000.0; }
-  auto operator<=>(const StandbyRank&) const = default;
+  bool operator==(const StandbyRank&) const = default;
 
   TICKWIRE_FIELDS(is_slow, load_permille)
 };

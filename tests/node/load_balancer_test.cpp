@@ -2,7 +2,7 @@
 
 #include "node/capacity/capacity_policy.h"
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
+#include "support/seed_limit.h"
 
 namespace tickwire::test {
 namespace {
@@ -369,19 +369,17 @@ INSTANTIATE_TEST_SUITE_P(Shapes, FullClusterTest,
                                          FullCluster{{.node_count = 4, .standby_count = 1}, 12},
                                          FullCluster{{.node_count = 4}, 12, 1ms}));
 
-using FullClusterKnownIssueTest = FullClusterTest;
+using FullClusterOfLargeMatchesTest = FullClusterTest;
 
-// The shapes above fail with about 1% of the seeds, and this one with a third.
-TEST_F(FullClusterKnownIssueTest, LargeMatchesKeepTheMinimumRateAfterTheLossOfAMachine) {
-  std::uint64_t min_count = kMinSnapshotCount;
-  for (; seed <= 30 && min_count >= kMinSnapshotCount; ++seed) {
+// A survivor that takes over both matches of the lost machine cannot serve them.
+TEST_F(FullClusterOfLargeMatchesTest, KeepsTheMinimumRateAfterTheLossOfAMachine) {
+  for (; std::cmp_less_equal(seed, limit_seed_count(30)); ++seed) {
     players.clear();
     matches.clear();
     events.clear();
     ASSERT_NO_FATAL_FAILURE(lose_machine({{.node_count = 3}, 6}));
-    min_count = std::ranges::min(counts);
+    EXPECT_GE(std::ranges::min(counts), kMinSnapshotCount) << "seed " << seed;
   }
-  expect_known_failure([&] { EXPECT_GE(min_count, kMinSnapshotCount); });
 }
 
 }  // namespace

@@ -25,9 +25,19 @@ class MovePlannerTest : public testing::Test {
 TEST_F(MovePlannerTest, BadOutcomeOrDegradedMachineAloneHasNoSuspect) {
   outcome.release_delay = 200ms;
   EXPECT_EQ(get_attribution(), kNoSuspect);
-  outcome.has_local_queue = true;
+  outcome.has_local_queue = outcome.has_slow_probes = true;
+  EXPECT_EQ(get_attribution(), std::pair(Suspect::kPrimary, false));
+  standbys[0].health.probing_percent = 30;
   EXPECT_EQ(get_attribution(), std::pair(Suspect::kPrimary, true));
+  standbys[0].health.probing_percent = 0;
   outcome.release_delay = 20ms;
+  EXPECT_EQ(get_attribution(), kNoSuspect);
+}
+
+TEST_F(MovePlannerTest, DelayOfAllMachinesHasNoSuspect) {
+  outcome.release_delay = 200ms;
+  outcome.has_local_queue = outcome.has_slow_probes = true;
+  standbys[0].health.has_slow_probes = standbys[1].health.has_slow_probes = true;
   EXPECT_EQ(get_attribution(), kNoSuspect);
 }
 
@@ -56,6 +66,17 @@ TEST_F(MovePlannerTest, SlowStandbyIsASuspectOnlyIfItIsTheOnlyOne) {
   standbys.pop_back();
   EXPECT_EQ(get_attribution(), std::pair(Suspect::kStandby, true));
   EXPECT_TRUE(plan_move({.suspect = Suspect::kStandby, .standbys = standbys}).replaces_standby);
+}
+
+TEST_F(MovePlannerTest, OnlyStandbyIsASuspectIfItAloneHasSlowProbes) {
+  standbys.pop_back();
+  outcome.release_delay = 60ms;
+  outcome.has_local_queue = outcome.has_slow_probes = true;
+  EXPECT_EQ(get_attribution(), kNoSuspect);
+  standbys[0].health.has_slow_probes = true;
+  EXPECT_EQ(get_attribution(), kNoSuspect);
+  outcome.has_slow_probes = false;
+  EXPECT_EQ(get_attribution(), std::pair(Suspect::kStandby, false));
 }
 
 TEST_F(MovePlannerTest, OnlyABadOutcomeMovesAMatchToARecentlySlowMachine) {

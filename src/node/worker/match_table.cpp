@@ -371,8 +371,8 @@ void MatchTable::finish_task_measurement() {
     get_cost_model().record_activity(work->activity, duration + work->concurrent_time,
                                      work->unit_count);
     get_cost_model().record_busy_time(work->concurrent_time);
+    capacity_.get_prober().record_match_work(duration);
     if (work->activity != Activity::kSnapshots) {
-      capacity_.get_prober().record_simulation(duration);
       context_.is_simulation_slice_open =
           --slice_.remaining_tick_count > 0 && context_.get_now() < slice_.end_time;
       task_match_->record_simulation_end();

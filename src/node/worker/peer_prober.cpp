@@ -31,7 +31,7 @@ struct PeerProber::Probe {
 
 struct PeerProber::Round {
   TimePoint start_time;
-  Duration start_simulation_time{};
+  Duration start_work_time{};
   bool is_first = false;  // Since the worker was last without a match.
   bool is_finished = false;
   bool has_response = false;
@@ -97,7 +97,7 @@ std::vector<WorkerEndpoint> PeerProber::select_peers() {
 }
 
 void PeerProber::start_round() {
-  const auto round = std::make_shared<Round>(Round{round_time_, round_simulation_time_,
+  const auto round = std::make_shared<Round>(Round{round_time_, round_work_time_,
                                                    /*is_first=*/mean_latency_ == Duration()});
   for (const WorkerEndpoint& peer : select_peers()) {
     context_.rpc.call(peer, Probe(), {kProbeTimeout},
@@ -150,13 +150,13 @@ bool PeerProber::needs_frequent_rounds() const {
          context_.peer_delay.needs_probes(context_.get_now());
 }
 
-void PeerProber::record_simulation(Duration duration) {
-  simulation_time_ += duration;
-  round_simulation_time_ +=
+void PeerProber::record_match_work(Duration duration) {
+  work_time_ += duration;
+  round_work_time_ +=
       duration - std::clamp(context_.get_now() - round_time_, Duration(), duration);
 }
 
-// Peers are sent the whole latency, while PeerDelay gets it minus this worker's simulation time. So
+// Peers are sent the whole latency, while PeerDelay gets it minus this worker's work for its matches. So
 // a difference in load makes neither side look slow.
 void PeerProber::record_sample(const Round& round) {
   const Duration elapsed = context_.get_now() - round.start_time;
@@ -164,14 +164,14 @@ void PeerProber::record_sample(const Round& round) {
   mean_latency_ += (latency - mean_latency_) / (mean_latency_ > Duration() ? kMeanSampleCount : 1);
   reported_latency_ = has_two_answering_peers() ? std::optional(latency) : std::nullopt;
   if (peer_latency_ && has_two_answering_peers()) {
-    context_.peer_delay.add_probe_sample(elapsed - (simulation_time_ - round.start_simulation_time),
+    context_.peer_delay.add_probe_sample(elapsed - (work_time_ - round.start_work_time),
                                          std::clamp(*peer_latency_, Duration(), kProbeTimeout),
                                          context_.get_now());
   }
 }
 
 void PeerProber::schedule_round() {
-  round_simulation_time_ = simulation_time_;
+  round_work_time_ = work_time_;
   is_suspected_ = needs_frequent_rounds();
   const Duration interval = is_suspected_ ? kRoundIntervalWhenSuspected : kRoundInterval;
   round_time_ =

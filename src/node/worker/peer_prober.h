@@ -25,8 +25,8 @@ class PeerProber {
   // Call before the first match is added, so that the time without rounds is no sample.
   void restart_schedule();
   void start_round();
-  // Reports a simulation step that has just ended. The game's cost is load, not slowness.
-  void record_simulation(Duration duration);
+  // Reports a tick or an encoding that has just ended. Its cost is load, not slowness.
+  void record_match_work(Duration duration);
 
   // Of the last second or few; zero before the first sample.
   [[nodiscard]] Duration get_mean_latency() const { return mean_latency_; }
@@ -55,8 +55,8 @@ class PeerProber {
   TimePoint round_time_;                  // The scheduled start of the next round.
   bool were_rounds_overlapping_ = false;  // The last round took longer than a short interval.
   bool is_suspected_ = false;             // When that round was scheduled.
-  Duration simulation_time_{};            // Of all steps.
-  Duration round_simulation_time_{};      // The part of that before `round_time_`.
+  Duration work_time_{};            // Of all ticks and encodings.
+  Duration round_work_time_{};      // The part of that before `round_time_`.
   std::optional<Duration> reported_latency_;
   std::optional<Duration> peer_latency_;  // The last one that any peer has reported.
   Duration mean_latency_{};
