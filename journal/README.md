@@ -49,6 +49,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The state hash and checkpoints](state-hash-and-checkpoints.md)
 - [The journal's format](journal-format.md)
 - [The CPU time of an fsync](journal-sync.md)
+- [Uploading the logs of matches](replay-upload.md)
 - [Keeping finished matches](archive.md)
 - [How does a standby follow a game that is not deterministic?](state-frames.md)
 - [What replication costs beyond a standalone node](replication-cost.md)
@@ -85,6 +86,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 
 ## Nodes and the fleet
 
+- [Rolling restarts, uncordon and the scaling signal](rolling-restart.md)
 - [The cost of a match tick](tick-cost.md)
 - [Load control and placement](load-control.md)
 - [How far a worker lowers its snapshot rate](rate-limit.md)

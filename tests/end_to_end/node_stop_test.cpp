@@ -40,7 +40,8 @@ TEST_F(NodeStopTest, CordonedNodeWithIdleWorkersAnswersEveryRequest) {
 TEST_F(NodeStopTest, UncordonedNodeTakesMatchesOnItsIdleWorkersAndCanStopAgain) {
   start_cluster({.node_count = 3,
                  .threads_per_node = 2,
-                 .node_arguments = {"--drain-timeout-s=1", "--api-drain-delay-s=0"}});
+                 .node_arguments = {"--drain-timeout-s=1", "--api-drain-delay-s=0",
+                                    "--network-match-kbit-s=500000"}});
   create_match(0, "m");
   ASSERT_THAT(run_api_command(0, {"cordon"}), exits_with(0, "cordoned; free match slots: 0"));
   std::this_thread::sleep_for(2s);  // The idle worker stops within this time.
@@ -50,7 +51,7 @@ TEST_F(NodeStopTest, UncordonedNodeTakesMatchesOnItsIdleWorkersAndCanStopAgain) 
   call_api<AppliedTick>(0, EndMatchRequest{"m"});
   std::this_thread::sleep_for(2s);  // A cordoned node would now exit.
   EXPECT_THAT(run_api_command(0, {"status", "--node"}),
-              exits_with(0, "is ready; free match slots: 11"));
+              exits_with(0, "is ready; free match slots: 1\n"));
   const WorkerPage page = call_api<WorkerPage>(1, ListWorkersRequest());
   EXPECT_EQ(std::ranges::count_if(page.workers,
                                   [](const WorkerStatus& worker) {
@@ -83,7 +84,12 @@ TEST_F(NodeStopTest, RollingRestartOntoAnotherBuildLetsTheOldMatchesFinish) {
     ASSERT_TRUE(cluster->add_node(kNextTestServer).is_ok());
     cluster->signal_node(index, SIGTERM);
   }
-  ASSERT_TRUE(wait_for_log_text(2, "drain_extended"));
+  // The match needs a primary and one standby, so any one of the three may exit.
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::count_if(cluster->get_nodes(), [](const LocalNode& node) {
+             return read_file(node.log_file)->find("drain_extended") != std::string::npos;
+           }) >= 2;
+  }));
   EXPECT_EQ(create_match(3, "new").standbys.size(), 2U);
   ASSERT_TRUE(player.wait_for_progress());
   call_api<AppliedTick>(3, EndMatchRequest{"old"});

@@ -79,7 +79,10 @@ TEST_F(ReplayUploadTest, MatchesReplayWholeAfterEveryNodeWasDrainedAndReplaced) 
 
 TEST_F(ReplayUploadTest, MatchReplaysWholeAfterEachOfItsFirstReplicasWasDestroyed) {
   start_nodes(6);
-  const MatchSummary first = create_match(0, "m");
+  MatchSpec spec = make_test_spec("m");
+  spec.build.clear();
+  spec.tick_rate = 20;  // No object of frames is full within kTestTimeout.
+  const MatchSummary first = call_api<MatchStatus>(0, CreateMatchRequest{spec}).summary;
   const std::array victims{get_node_index(first.primary), get_node_index(first.standbys.at(0)),
                            get_node_index(first.standbys.at(1))};
   std::vector<std::size_t> survivors{0, 1, 2, 3, 4, 5};
@@ -87,15 +90,15 @@ TEST_F(ReplayUploadTest, MatchReplaysWholeAfterEachOfItsFirstReplicasWasDestroye
   const TestPlayer player(issue_token(0, "m", "p"));
   for (const std::size_t victim : victims) {
     ASSERT_TRUE(player.wait_for_progress());
+    const Tick tick =
+        call_api<MatchStatus>(survivors[0], GetMatchRequest{"m"}).progress.value().saved_tick;
     stop_node(victim, SIGKILL);
     delete_disk(victim);
     wait_for_two_standbys(survivors[0], victim);
-    // The new standby makes the primary upload all ticks so far, long before an object is full.
-    const Tick tick =
-        call_api<MatchStatus>(survivors[0], GetMatchRequest{"m"}).progress->saved_tick;
+    // The change of its standbys makes the primary upload all ticks so far.
     ASSERT_TRUE(wait_until([&] {
       const CommandResult result = run_replay("m");
-      return result.exit_status == 0 && result.parse_json()["verified_tick_count"] >= tick - 30;
+      return result.exit_status == 0 && result.parse_json()["verified_tick_count"] >= tick;
     }));
   }
   const Tick last_tick = call_api<AppliedTick>(survivors[0], EndMatchRequest{"m"}).tick;
