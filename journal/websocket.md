@@ -22,6 +22,9 @@ Sending each datagram on both transports would make the replica challenge the tw
 instead, which a worker answers without state. A network might pass that and block the rest, so the interval doubles with each
 fallback.
 
+At first any UDP datagram counted as an answer. The independent check blocked only the uplink: snapshots kept arriving, and all 31
+such clients timed out. While a session is stalled, only the answer to a Hello now counts.
+
 ## Stale snapshots
 
 A limit on unsent bytes would cut every full snapshot, which is one burst. A limit on the time for which any bytes are unsent

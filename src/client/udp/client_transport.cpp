@@ -8,6 +8,7 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kUdpSilence = 500ms;
+constexpr Duration kStalledProbeInterval = 100ms;
 constexpr Duration kMaxProbeInterval = 60s;
 constexpr Duration kReconnectDelay = 250ms;
 // TCP retransmits for minutes on a path that has gone. A new connection finds the current one.
@@ -25,18 +26,26 @@ void ClientTransport::send(const Address& destination, ByteSpan payload, TimePoi
   const bool has_stream = is_udp_silent(now) && send_over_stream(destination, payload, now);
   if (!has_stream || !is_using_websocket_) {
     udp_.send(destination, payload, now);
-  } else if (now >= probe_time_) {
-    // A datagram of the session would make the replica challenge the other address.
-    probe_time_ = now + probe_interval_;
+  }
+  // A datagram of the session would make the replica challenge the other address.
+  if ((is_using_websocket_ || is_stalled_) && now >= probe_time_) {
+    probe_time_ = now + (is_using_websocket_ ? probe_interval_ : kStalledProbeInterval);
     udp_.send(destination, hello_, now);
   }
 }
 
-std::optional<ClientTransport::Datagram> ClientTransport::receive(TimePoint now) {
+std::optional<ClientTransport::Datagram> ClientTransport::receive(TimePoint now, bool is_stalled) {
+  is_stalled_ = is_stalled;
   while (const std::optional<Datagram> datagram = udp_.receive(now)) {
-    udp_unanswered_time_ = stream_unanswered_time_ = kNever;
-    const bool answers_probe = std::exchange(is_using_websocket_, false) &&
-                               get_packet_type(datagram->payload) == PacketType::kChallenge;
+    // A replica also sends while it hears nothing, so only a probe then proves both directions.
+    const bool is_probing = is_using_websocket_ || is_stalled_;
+    const bool answers_probe =
+        is_probing && get_packet_type(datagram->payload) == PacketType::kChallenge;
+    if (answers_probe || !is_probing) {
+      udp_unanswered_time_ = stream_unanswered_time_ = kNever;
+      is_using_websocket_ = false;
+      probe_time_ = std::min(probe_time_, now + kStalledProbeInterval);
+    }
     if (!answers_probe) {
       return datagram;
     }

@@ -16,7 +16,8 @@ class ClientTransport {
 
   Status open(const Address& destination) { return udp_.open(destination); }
   void send(const Address& destination, ByteSpan payload, TimePoint now);
-  [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
+  // `is_stalled` tells that the session lacks snapshots or acknowledgements.
+  [[nodiscard]] std::optional<Datagram> receive(TimePoint now, bool is_stalled);
   // Returns when `receive` has work, and at the latest after `timeout`.
   void wait_for_input(Duration timeout);
   // True if the last datagram has arrived over a WebSocket, and UDP is still silent.
@@ -44,6 +45,7 @@ class ClientTransport {
   TimePoint udp_unanswered_time_ = kNever;
   TimePoint stream_unanswered_time_ = kNever;
   bool is_using_websocket_ = false;
+  bool is_stalled_ = false;
   Bytes hello_;  // A worker answers it at any time, and changes no state.
   TimePoint probe_time_;
   Duration probe_interval_ = 500ms;

@@ -63,7 +63,8 @@ class UdpClient::Implementation {
     const TimePoint arrival_time = now - receive_time > kMaxReceiveInterval ? receive_time : now;
     receive_time = now;
     for (int count = 0; count < kMaxDatagramsPerReceive; ++count) {
-      const auto datagram = socket.receive(now);
+      const auto datagram =
+          socket.receive(now, client.get_state() == ConnectionState::kReconnecting);
       if (!datagram) {
         break;
       }
