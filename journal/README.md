@@ -71,6 +71,9 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 
 - [Abort frames, command ids and kicks](abort-frames-and-backend-requests.md)
 - [Ballots on slow and lossy links](ballots-on-slow-links.md)
+- [The completion feed and waiting reads](completion-feed.md)
+- [Filters of the list of matches](match-filters.md)
+- [Rosters, seat events and decoded events](rosters-and-seat-events.md)
 - [The cost of per-match consensus at peak](control-plane-cost.md)
 - [Drains and damaged outbox files](drain-and-damaged-files.md)
 - [Event pages of a running match over a slow link](event-pages.md)
