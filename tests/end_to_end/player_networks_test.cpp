@@ -175,15 +175,12 @@ TEST_F(PlayerNetworksTest, PlayersWithoutUdpPlayThroughFailoversAndReturnToUdp) 
     });
   };
   expect_progress("after the join");
-  // Only the uplink is blocked, so this player still gets snapshots over UDP.
-  run_script("ip -6 -n n2 rule add from fd00:2::2 ipproto udp blackhole");
+  run_script("ip -6 -n n2 rule add ipproto udp blackhole");
   ASSERT_TRUE(wait_for_transport(/*is_websocket=*/true));
   for (int count = 0; count < 3; ++count) {
     fail_over();
   }
-  run_script(
-      "ip -n n1 rule del ipproto udp blackhole; "
-      "ip -6 -n n2 rule del from fd00:2::2 ipproto udp blackhole");
+  run_script("ip -n n1 rule del ipproto udp blackhole; ip -6 -n n2 rule del ipproto udp blackhole");
   ASSERT_TRUE(wait_for_transport(/*is_websocket=*/false));
   run_script("ip -n n1 rule add ipproto tcp blackhole; ip -6 -n n2 rule add ipproto tcp blackhole");
   expect_progress("over UDP again");
