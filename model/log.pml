@@ -1,4 +1,4 @@
-// Rules D1 to D3 of docs/replication.md: frames, takeover, reconfiguration and handover.
+// Rules D1 to D4 of docs/replication.md: frames, takeover, reconfiguration and handover.
 //
 // ballots.pml shows that one proposal is decided per revision, so a decision is one step here.
 // Frames arrive late or never. A log is a byte, with the term of each of two ticks in four bits.
@@ -11,6 +11,10 @@
 #endif
 #ifndef TICKS
 #define TICKS 1  // 1 or 2.
+#endif
+
+#ifndef TOLERANCE
+#define TOLERANCE 1  // The match's failure_tolerance.
 #endif
 
 #define SPARE (1 + STANDBYS)
@@ -62,15 +66,29 @@ hidden byte loop_index, tick, previous_term, standbys_to_list;
 #define ACKNOWLEDGERS(t) acknowledgers[current.term * 4 + (t)]
 #define HAS_ACK(set, t) (ACKNOWLEDGERS(t) & (set))
 
+// The old primary is a standby of its handover, and has every tick.
+#define HAS_ALL_ACKS(set, t) (((ACKNOWLEDGERS(t) | BIT(_pid)) & (set)) == (set) && HAS_ACK(set | current.standbys, t))
+#if TOLERANCE == 2 && !defined(OMIT_D4_LISTED_ACKS)
+#define HAS_REQUIRED_ACKS(set, t) HAS_ALL_ACKS(set, t)
+#else
+#define HAS_REQUIRED_ACKS(set, t) HAS_ACK(set, t)
+#endif
 #ifdef OMIT_D1_JOINT_ACK
 #define HAS_PROPOSED_ACK(t) true
+#elif TOLERANCE == 2 && !defined(OMIT_D4_PROPOSED_ACKS)
+#define HAS_PROPOSED_ACK(t) (own.proposal.term == 0 || HAS_ALL_ACKS(own.proposal.standbys, t))
 #else
 #define HAS_PROPOSED_ACK(t) (own.proposal.term == 0 || HAS_ACK(own.proposal.standbys, t))
+#endif
+#ifdef OMIT_D4_UNLIST_PEER
+#define RETAINED_PEERS PEERS
+#else
+#define RETAINED_PEERS 0
 #endif
 #ifdef OMIT_D1_LISTED_ACK
 #define HAS_LISTED_ACK(t) HAS_ACK((own.proposal.term -> own.proposal.standbys : current.standbys), t)
 #else
-#define HAS_LISTED_ACK(t) HAS_ACK(current.standbys, t)
+#define HAS_LISTED_ACK(t) HAS_REQUIRED_ACKS(current.standbys, t)
 #endif
 #ifdef OMIT_D2_REFUSE_FRAMES
 #define ACCEPTS_FRAMES true
@@ -196,6 +214,12 @@ active [REPLICA_COUNT] proctype run_replica() {
   :: d_step { IS_STANDBY && IS_SEALED(own) && MAY_PROPOSE && (PEERS || HAS_SPARE) &&
               (!PEERS || HAS_SEALED_PEER) && REACHES(LONGEST_LOG, MIN_TICK) ->
        own.fetched_log = LONGEST_LOG; standbys_to_list = PEERS | OWN_SPARE; propose_takeover() }
+#if TOLERANCE == 2
+  // A takeover without the other standby, whose log may be longer. It needs no spare here, so
+  // that the only spare can make one.
+  :: d_step { IS_STANDBY && IS_SEALED(own) && MAY_PROPOSE && PEERS && REACHES(own.log, MIN_TICK) ->
+       own.fetched_log = own.log; standbys_to_list = RETAINED_PEERS | OWN_SPARE; propose_takeover() }
+#endif
   // Another proposer can complete the proposal of a replica that has crashed or been rejected.
   :: d_step { own.proposal.term != 0 && own.revision == newest_revision ->
        newest_revision++;

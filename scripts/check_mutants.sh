@@ -85,7 +85,7 @@ check_mutant P9_same_ballot $channel 'peer.status->accepted_request->ballot == r
 check_mutant P9_revision $channel 'message.revision != revision_' 'false'
 check_mutant quorum_read $monitor ' && !peer.status->has_accepted_value' ''
 check_mutant D1_joint_ack replication/watermarks.cpp 'if (!next_standbys.empty())' 'if (false)'
-check_mutant D1_listed_ack replication/watermarks.cpp 'std::min(replicated_tick, get_highest' 'std::max(Tick{0}, get_highest'
+check_mutant D1_listed_ack replication/watermarks.cpp 'std::min(replicated_tick, get_acknowledged' 'std::max(Tick{0}, get_acknowledged'
 check_mutant D2_refuse_frames replication/standby.cpp 'is_from_primary && !state_.is_sealed()' 'is_from_primary'
 check_mutant D2_seal_peer replication/standby.cpp $'if (query.is_seal) {\n    state_.seal(state_.config.term);\n  }\n  const FrameLog& log = state_.log;\n  TakeoverReply reply{.has_lost_primary = has_lost_primary(now),\n                      .is_sealed = state_.is_sealed(),' \
   'const FrameLog& log = state_.log; TakeoverReply reply{.has_lost_primary = has_lost_primary(now), .is_sealed = query.is_seal,'
@@ -93,6 +93,8 @@ check_mutant D2_longest_log replication/takeover.cpp 'peer_ ? peer_->log->last_p
 check_mutant D2_same_revision replication/role_machine.cpp ' && message.revision == state_.revision' ''
 check_mutant D2_min_tick replication/takeover.cpp '!state_.is_diverged && get_longest_tick() >= state_.config.min_tick' '!state_.is_diverged'
 check_mutant D3_stop_ticks replication/handover.cpp 'proposal->primary.id != state_.get_id() || awaits' 'awaits'
+check_mutant D4_all_acks replication/watermarks.cpp 'std::min(lowest_tick, highest_tick)' 'std::max(lowest_tick, highest_tick)'
+check_mutant D4_only_tolerance_2 replication/takeover.cpp '!state_.requires_all_standbys() || ' ''
 check_mutant O1_no_ballot $voter 'record_.revision || record_.config.is_final()) {' 'record_.revision) {'
 check_mutant O1_no_successor $voter 'record_.config.is_final() || is_stopped_) {' 'is_stopped_) {'
 check_mutant O2_link replication/replica_state.cpp 'if (channel.is_linked())' 'if (true)'

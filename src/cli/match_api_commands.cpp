@@ -169,6 +169,8 @@ void add_create_command(CommandLine& command_line) {
       ->check(CLI::Range(std::size_t{0}, kMaxSpectatorCount));
   command.add_option("--tick-rate", spec.tick_rate, "Ticks per second");
   command.add_option("--standbys", spec.standby_count, "Hot standbys, each on another machine");
+  command.add_option("--failure-tolerance", spec.failure_tolerance,
+                     "How many replicas may fail together: 1 or 2");
   command.add_option("--max-downlink-kbit-s", spec.max_downlink_kbit_s,
                      "Caps what each client is sent; 0 is no cap");
   command.add_option("--seed", spec.seed, "Seeds the game; 0 picks a random seed")

@@ -72,6 +72,10 @@ std::string format_body(const MatchStatus& status) {
     rows.push_back({"players", std::to_string(progress->player_count)});
     rows.push_back({"spectators", std::to_string(progress->spectator_count)});
     rows.push_back({"snapshot rate", fmt::format("at most {}/s", progress->snapshot_rate_limit)});
+    if (progress->failure_tolerance > 1) {
+      rows.push_back({"failure tolerance", fmt::format("{}{}", progress->failure_tolerance,
+                                                       progress->is_degraded ? ", degraded" : "")});
+    }
   } else if (summary.phase == MatchPhase::kRunning) {
     rows.push_back({"tick", "unknown: the primary did not answer"});
   }

@@ -12,6 +12,7 @@ constexpr std::uint64_t kDownlinkCapFlag = 2;
 constexpr std::uint64_t kIdentityFlag = 4;
 constexpr std::uint64_t kLabelsFlag = 8;
 constexpr std::uint64_t kSeatEventsFlag = 16;
+constexpr std::uint64_t kDoubleFailureFlag = 32;
 
 auto tie_fixed_fields(auto& spec) {
   return std::tie(spec.match_id, spec.build, spec.seed, spec.player_capacity,
@@ -43,7 +44,8 @@ void Serializer<MatchSpec>::write(ByteWriter& writer, const MatchSpec& spec) {
   writer.write_varint((spec.allows_fault_injection ? kFaultInjectionFlag : 0) |
                       (has_cap ? kDownlinkCapFlag : 0) | (has_identity ? kIdentityFlag : 0) |
                       (spec.labels.empty() ? 0 : kLabelsFlag) |
-                      (spec.has_seat_events ? kSeatEventsFlag : 0));
+                      (spec.has_seat_events ? kSeatEventsFlag : 0) |
+                      (spec.failure_tolerance == 2 ? kDoubleFailureFlag : 0));
   if (has_cap) {
     write_values(writer, spec.max_downlink_kbit_s);
   }
@@ -59,6 +61,7 @@ void Serializer<MatchSpec>::read(ByteReader& reader, MatchSpec& spec) {
   std::apply([&](auto&... fields) { read_values(reader, fields...); }, tie_fixed_fields(spec));
   const std::uint64_t flags = reader.read_varint();
   spec.allows_fault_injection = (flags & kFaultInjectionFlag) != 0;
+  spec.failure_tolerance = (flags & kDoubleFailureFlag) != 0 ? 2 : 1;
   spec.max_downlink_kbit_s = 0;
   if ((flags & kDownlinkCapFlag) != 0) {
     read_values(reader, spec.max_downlink_kbit_s);
@@ -73,7 +76,7 @@ void Serializer<MatchSpec>::read(ByteReader& reader, MatchSpec& spec) {
     read_values(reader, spec.labels);
   }
   if ((flags & ~(kFaultInjectionFlag | kDownlinkCapFlag | kIdentityFlag | kLabelsFlag |
-                 kSeatEventsFlag)) != 0) {
+                 kSeatEventsFlag | kDoubleFailureFlag)) != 0) {
     reader.fail();
   }
 }
@@ -115,6 +118,15 @@ Status validate_downlink_cap(int max_downlink_kbit_s) {
   return {};
 }
 
+Status validate_failure_tolerance(const MatchSpec& spec) {
+  TICKWIRE_RETURN_IF_ERROR(validate_range("failure_tolerance", spec.failure_tolerance, 1, 2));
+  if (spec.failure_tolerance == 2 && spec.standby_count == 1) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "failure_tolerance (2) needs a standby_count of 2, not 1");
+  }
+  return {};
+}
+
 Status validate_match_spec(const MatchSpec& spec, const GameDefinition& game) {
   TICKWIRE_RETURN_IF_ERROR(validate_identifier("match_id", spec.match_id));
   TICKWIRE_RETURN_IF_ERROR(
@@ -123,6 +135,7 @@ Status validate_match_spec(const MatchSpec& spec, const GameDefinition& game) {
       "spectator_capacity", spec.spectator_capacity, 0, kMaxSpectatorCount));
   TICKWIRE_RETURN_IF_ERROR(validate_range("tick_rate", spec.tick_rate, kMinTickRate, kMaxTickRate));
   TICKWIRE_RETURN_IF_ERROR(validate_range("standby_count", spec.standby_count, 0, 2));
+  TICKWIRE_RETURN_IF_ERROR(validate_failure_tolerance(spec));
   TICKWIRE_RETURN_IF_ERROR(validate_downlink_cap(spec.max_downlink_kbit_s));
   return MatchParameters::create(game.parameters, spec.parameters).get_status();
 }

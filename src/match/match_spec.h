@@ -39,6 +39,10 @@ struct MatchSpec {
   std::size_t spectator_capacity = kMaxSpectatorCount;
   int tick_rate = 60;
   int standby_count = 2;
+  // How many replicas may fail together. With 2, each tick waits for both standbys, so a slow or
+  // lost standby delays the clients. That is why it is not the default; use it where machines fail
+  // in groups. See journal/failure-tolerance.md.
+  int failure_tolerance = 1;
   ParameterValues parameters;
   // Enables the commands of test_support/fault_commands.h. Production nodes refuse such a match.
   bool allows_fault_injection = false;
@@ -65,6 +69,9 @@ Status validate_identifier(std::string_view label, std::string_view value);
 
 // Names and values are identifiers.
 Status validate_labels(const MatchLabels& labels);
+
+// The encoding of a spec cannot represent an invalid value, so call this before sending one.
+Status validate_failure_tolerance(const MatchSpec& spec);
 
 // Accepts 0, and the range above.
 Status validate_downlink_cap(int max_downlink_kbit_s);

@@ -198,8 +198,20 @@ void Follower::update(bool is_awaited, TimePoint now) {
 // A standby that has sealed itself has acted before the planner.
 bool Follower::is_blocking() const {
   const auto& standbys = state_->config.standbys;
-  return standbys.size() == 1 && standbys.front().id == endpoint_.id &&
-         (is_too_slow_ || is_sealed_with_backlog());
+  return is_straggling_ || (standbys.size() == 1 && standbys.front().id == endpoint_.id &&
+                            (is_too_slow_ || is_sealed_with_backlog()));
+}
+
+// The clients get nothing while a standby straggles, so it has less time than a silent one. If both
+// are overdue, that only starts their spares early.
+void Follower::detect_straggling(Tick leading_tick, TimePoint now) {
+  if (progress_.held_tick >= leading_tick_ || now < state_->pause_detector.get_grace_end()) {
+    leading_tick_ = leading_tick;
+    leading_time_ = now;
+  }
+  const Duration timeout = state_->options.failure_timeout / 3 + 2 * smoothed_round_trip_;
+  is_straggling_ = state_->config.standbys.size() > 1 && !progress_.seal_time &&
+                   (now - leading_time_ >= timeout || liveness_ == PeerLiveness::kOverdue);
 }
 
 // A pause or a short outage leaves a smaller backlog, because unanswered frames stop the ticks. If

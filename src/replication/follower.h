@@ -42,6 +42,8 @@ class Follower {
   void send_probe(TimePoint now);
   // Makes the next probe due at once, if the link loses messages and the worker is loaded.
   void schedule_early_repeat(TimePoint now);
+  // Under rule D4, call before `update` with the newest tick that any listed standby has.
+  void detect_straggling(Tick leading_tick, TimePoint now);
   // Runs the timers. If `is_awaited`, something waits for this follower's next acknowledgement, so
   // it is probed after a round trip instead of a heartbeat interval.
   void update(bool is_awaited, TimePoint now);
@@ -93,7 +95,7 @@ class Follower {
   }
   // True if it is a spare with a seed that no takeover or stalled match waits for.
   [[nodiscard]] bool is_background_spare() const;
-  // True if it is the only standby, and receives frames too slowly for the match to continue.
+  // True if releases wait for it, and it receives frames too slowly for the match to continue.
   [[nodiscard]] bool is_blocking() const;
   // True if it has sealed itself because the frames did not reach it. Either end of the link may be
   // the cause.
@@ -167,10 +169,13 @@ class Follower {
   TimePoint send_time_;
   std::optional<TimePoint> unanswered_since_;
   TimePoint silence_check_time_ = kNever;
+  Tick leading_tick_ = 0;  // Another standby had acknowledged it by `leading_time_`.
+  TimePoint leading_time_;
   int unanswered_probe_count_ = 0;
   bool is_awaited_ = false;
   bool are_probes_reduced_ = false;
   bool is_too_slow_ = false;
+  bool is_straggling_ = false;
   // It is kOverdue once an answer is half a failure timeout late.
   PeerLiveness liveness_ = PeerLiveness::kResponsive;
 };

@@ -102,11 +102,11 @@ void FollowerSet::apply_exclusion(const Exclusion& exclusion, StandbyRequest& re
   }
 }
 
-void FollowerSet::search_unused_zone(TimePoint now) {
+void FollowerSet::search_better_zone(TimePoint now) {
   StandbyRequest request{.retained_workers = {state_.config.primary.worker},
                          .excluded_workers = {},
                          .accepts_last_resort = false,
-                         .requires_unused_zone = true};
+                         .requires_better_zone = true};
   for (const ReplicaEndpoint& member : state_.config.standbys) {
     request.retained_workers.push_back(member.worker);
   }

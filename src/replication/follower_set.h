@@ -33,7 +33,7 @@ class FollowerSet {
   void search_spare(const ReplicaEndpoint* other_member, TimePoint now);
   // Asks the host for a spare in a zone that no member is in. This search neither delays that of
   // `search_spare` nor affects its status, and its spare is dismissed if the members have changed.
-  void search_unused_zone(TimePoint now);
+  void search_better_zone(TimePoint now);
   // Keeps searches away from the machine of `worker` for a short time. After a search has failed,
   // they avoid only the worker.
   void exclude_machine(const WorkerEndpoint& worker, TimePoint now);

@@ -207,9 +207,9 @@ void Handover::start(HandoverReason reason, ReplicaId successor_id, TimePoint no
   successor_id_ = successor_id;
   // New frames would keep a full link full. So an urgent handover waits until the standbys would
   // have taken over if the last frames cannot reach them.
-  timeout_time_ = now +
-                  (is_urgent(reason) ? kStallTimeoutFactor + 1 : 1) * state_.options.failure_timeout +
-                  successor->get_round_trip_time();
+  timeout_time_ =
+      now + (is_urgent(reason) ? kStallTimeoutFactor + 1 : 1) * state_.options.failure_timeout +
+      successor->get_round_trip_time();
   successor->send_probe(now);
   state_.host.report_event(ReplicaEventKind::kHandoverStarted,
                            fmt::format("to node {}: {}", successor->get_endpoint().worker.node,
@@ -223,13 +223,15 @@ void Handover::propose_when_caught_up(TimePoint now) {
   if (successor == nullptr || now >= timeout_time_ ||
       (is_urgent(reason_) ? successor->is_lost() : !is_ready)) {
     successor_id_ = 0;
-    next_attempt_time_ = now + (is_urgent(reason_) ? state_.options.failure_timeout : kRetryInterval);
+    next_attempt_time_ =
+        now + (is_urgent(reason_) ? state_.options.failure_timeout : kRetryInterval);
     return;
   }
   // Its simulated tick shows that it holds the last frame and has not diverged.
   const Tick last_tick = state_.log.get_last_tick();
   const FollowerProgress& progress = successor->get_progress();
-  if (!is_ready ||
+  // Under rule D4, the other standby must reach min_tick too, to be able to continue alone.
+  if (!is_ready || (state_.requires_all_standbys() && state_.replicated_tick < last_tick) ||
       std::min(progress.held_tick, progress.simulated_tick) < last_tick ||
       !(state_.channel.has_answered_since(start_time_ - kMaxQuorumAnswerAge) || poll_quorum(now))) {
     return;

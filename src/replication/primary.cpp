@@ -61,6 +61,9 @@ void Primary::update(TimePoint now) {
   update_time_ = now;
   advance_watermarks(state_, followers_, reconfiguration_.get_next_standbys(), now);
   propose_finish_if_due(now);
+  if (state_.requires_all_standbys()) {
+    detect_stragglers(now);
+  }
   if (!handover_.is_active()) {
     reconfiguration_.update(now);
   }
@@ -72,9 +75,10 @@ void Primary::update(TimePoint now) {
   state_.channel.get_monitor().send_periodic_messages(
       /*is_releasing=*/now - state_.release_time < state_.options.failure_timeout, now);
   // After the last frame, the standbys cannot notice from a stall that this primary hears nothing.
-  state_.requests_takeover = handover_.needs_takeover() || (state_.log.get_last_position().is_final &&
-                             state_.saved_tick < state_.log.get_last_tick() &&
-                             !has_following_standby());
+  state_.requests_takeover =
+      handover_.needs_takeover() ||
+      (state_.log.get_last_position().is_final && state_.saved_tick < state_.log.get_last_tick() &&
+       !has_following_standby());
 
   if (std::ranges::any_of(followers_, [&](const Follower& follower) {
         return !followers_.is_listed(follower) || followers_.lacks_history(follower);
@@ -101,6 +105,20 @@ void Primary::announce_transfer(TimePoint end_time, TimePoint now) {
   for (Follower& follower : followers_) {
     if (followers_.is_listed(follower)) {
       follower.send_probe(now);
+    }
+  }
+}
+
+void Primary::detect_stragglers(TimePoint now) {
+  Tick leading_tick = 0;
+  for (const Follower& follower : followers_) {
+    if (followers_.is_listed(follower)) {
+      leading_tick = std::max(leading_tick, follower.get_progress().acknowledged_tick);
+    }
+  }
+  for (Follower& follower : followers_) {
+    if (followers_.is_listed(follower)) {
+      follower.detect_straggling(leading_tick, now);
     }
   }
 }
@@ -149,7 +167,8 @@ void Primary::append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, Tim
   ++state_.simulated_tick;
   for (Follower& follower : followers_) {
     follower.send_new_slices(hints, now);
-    if (state_.config.standbys.size() == 1 && followers_.is_listed(follower)) {
+    if ((state_.config.standbys.size() == 1 || state_.requires_all_standbys()) &&
+        followers_.is_listed(follower)) {
       follower.schedule_early_repeat(now);
     }
   }

@@ -47,6 +47,7 @@ class Primary {
   [[nodiscard]] bool are_all_followers_unreachable() const;
   [[nodiscard]] bool has_sealed_follower() const;
   void record_member_changes(const MatchConfig& previous, TimePoint now);
+  void detect_stragglers(TimePoint now);
   void propose_finish_if_due(TimePoint now);
   void check_for_successor(TimePoint now);
   void report_protection();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replication/consensus/voter_placement.h"
 #include "replication/partition_deferral.h"
 #include "replication/zone_spread.h"
 
@@ -74,6 +75,10 @@ void Reconfiguration::update(TimePoint now) {
   if (standbys.empty() || (standbys == state_.config.standbys && !is_reelection)) {
     return;
   }
+  if (!is_reelection && state_.requires_all_standbys() &&
+      followers_.find(standbys.front().id)->is_blocking()) {
+    return;  // Neither standby answers, so it is unknown which one to keep.
+  }
   // A pending removal makes the match depend on the other standby until a quorum answers, even if
   // the removed one returns.
   const bool removes_standby =
@@ -103,10 +108,23 @@ void Reconfiguration::update(TimePoint now) {
   proposal.standbys = std::move(standbys);
   proposal.min_tick = min_tick;
   state_.retain_third_voter(proposal, now);
+  retain_standby_as_witness(proposal);
   state_.host.report_proposal(proposal,
                               fmt::format("proposing term {} with {} of {} standbys", proposal.term,
                                           proposal.standbys.size(), proposal.standby_count));
   state_.channel.propose(std::move(proposal), now);
+}
+
+// A spare on a witness's machine displaces that witness. With the two voters that may be left, the
+// match would not survive the loss of this primary until a further record has added a witness.
+void Reconfiguration::retain_standby_as_witness(MatchConfig& proposal) const {
+  remove_surplus_witnesses(proposal, kMaxVoterCount);
+  for (const ReplicaEndpoint& standby : state_.config.standbys) {
+    if (proposal.count_voters() == 2 && !is_on_same_machine(standby, proposal.standbys.front()) &&
+        followers_.find(standby.id)->get_liveness() < PeerLiveness::kSilent) {
+      proposal.witnesses.push_back(standby);
+    }
+  }
 }
 
 // Each wait is one to two intervals, so that the matches do not all move when a zone returns.
@@ -120,7 +138,7 @@ void Reconfiguration::repair_shared_zone(TimePoint now) {
     return;
   }
   if (zone_search_time_ != kNever && !state_.is_leaving && !state_.is_diverged) {
-    followers_.search_unused_zone(now);
+    followers_.search_better_zone(now);
   }
   const Duration max_interval = std::clamp(state_.host.get_zone_search_interval(),
                                            kMinZoneSearchInterval, kMaxZoneSearchInterval);
@@ -134,7 +152,8 @@ bool Reconfiguration::is_yielding() const {
   return std::ranges::any_of(followers_, [&](const Follower& follower) {
     const FollowerProgress& progress = follower.get_progress();
     return progress.seal_time && !follower.is_gone() &&
-           (state_.requests_takeover || progress.held_tick < reelection_tick_ || follower.is_sealed_with_backlog());
+           (state_.requests_takeover || progress.held_tick < reelection_tick_ ||
+            follower.is_sealed_with_backlog());
   });
 }
 
@@ -195,7 +214,7 @@ void Reconfiguration::update_spares(TimePoint now) {
     return !is_usable_spare(spare) ||
            (candidate != nullptr && is_on_same_machine(*candidate, spare.get_endpoint())) ||
            (std::ssize(fit_standbys) == state_.config.standby_count &&
-            !adds_zone(state_.config, spare.get_endpoint())) ||
+            !improves_zone_spread(state_.config, spare.get_endpoint())) ||
            std::ranges::any_of(fit_standbys, [&](const ReplicaEndpoint& standby) {
              return is_on_same_machine(standby, spare.get_endpoint());
            });
@@ -264,7 +283,7 @@ std::vector<ReplicaEndpoint> Reconfiguration::select_standbys(TimePoint now) con
            !follower.get_progress().health.is_catching_up && !followers_.lacks_history(follower);
   };
   const bool has_zone_spare = std::ranges::any_of(followers_, [&](const Follower& follower) {
-    return can_displace(follower) && adds_zone(state_.config, follower.get_endpoint());
+    return can_displace(follower) && improves_zone_spread(state_.config, follower.get_endpoint());
   });
   const ReplicaEndpoint* const displaced =
       has_zone_spare ? find_standby_in_shared_zone(state_.config) : nullptr;
@@ -306,10 +325,12 @@ std::vector<ReplicaEndpoint> Reconfiguration::select_standbys(TimePoint now) con
 // The match must survive this primary's death at any moment after the proposal commits.
 bool Reconfiguration::has_holder(std::span<const ReplicaEndpoint> standbys, Tick tick,
                                  TimePoint now) const {
-  return std::ranges::any_of(standbys, [&](const ReplicaEndpoint& standby) {
+  const auto is_holder = [&](const ReplicaEndpoint& standby) {
     const Follower& follower = *followers_.find(standby.id);
     return follower.is_responsive(now) && follower.get_progress().held_tick >= tick;
-  });
+  };
+  return state_.requires_all_standbys() ? std::ranges::all_of(standbys, is_holder)
+                                        : std::ranges::any_of(standbys, is_holder);
 }
 
 TimePoint Reconfiguration::get_first_seal_time() const {

@@ -24,6 +24,7 @@ class Reconfiguration {
 
  private:
   void repair_shared_zone(TimePoint now);
+  void retain_standby_as_witness(MatchConfig& proposal) const;
   void update_spares(TimePoint now);
   [[nodiscard]] std::vector<ReplicaEndpoint> select_standbys(TimePoint now) const;
   [[nodiscard]] bool are_all_standbys_lost() const;

@@ -323,6 +323,13 @@ int Replica::count_live_voters() const {
   return primary == nullptr ? 0 : primary->count_live_voters();
 }
 
+bool Replica::is_degraded() const {
+  const int tolerance = implementation_->get_state().options.failure_tolerance;
+  return get_role() == ReplicaRole::kPrimary &&
+         (std::ssize(list_promotable_standbys()) < tolerance ||
+          count_live_voters() <= 2 * tolerance);
+}
+
 int Replica::get_desired_voter_count() const {
   const Primary* const primary = implementation_->get_primary();
   return primary == nullptr ? 0 : primary->get_desired_voter_count();

@@ -34,6 +34,7 @@ struct ReplicaOptions {
   ReplicaEndpoint endpoint;
   int tick_rate = 60;
   Duration failure_timeout = 100ms;  // The silence after which a replica counts as lost.
+  int failure_tolerance = 1;         // See MatchSpec. All replicas of a match must agree on it.
 };
 
 struct FrameFlags {
@@ -223,6 +224,8 @@ class Replica {
   // On a primary: the listed voters that answer, and the number that the cluster's layout allows.
   [[nodiscard]] int count_live_voters() const;
   [[nodiscard]] int get_desired_voter_count() const;
+  // True on a primary whose match might not survive `failure_tolerance` failures now.
+  [[nodiscard]] bool is_degraded() const;
   // True on a primary with a listed standby that could take over now: it answers, has not
   // diverged, and has its game.
   [[nodiscard]] bool has_promotable_standby() const;

@@ -31,6 +31,7 @@ inline constexpr std::string_view kDivergenceReasonPrefix = "diverged: ";
 
 struct StandbyRequest {
   // The new replica must be on another machine than these, and in another zone where possible.
+  // The first is the requester's, whose zone is the last choice.
   std::vector<WorkerEndpoint> retained_workers;
   // Workers that have just failed or are being replaced. The new replica must not be on them.
   std::vector<WorkerId> excluded_workers;
@@ -43,8 +44,8 @@ struct StandbyRequest {
   // False if the match has never had this many standbys. A cordoned node would otherwise get one of
   // every new match in a small cluster, and never stop.
   bool accepts_last_resort = true;
-  // The search fails unless a worker in another zone than all retained ones has room.
-  bool requires_unused_zone = false;
+  // The search fails unless a worker has room whose zone would spread the retained ones better.
+  bool requires_better_zone = false;
 };
 
 struct WitnessRequest {

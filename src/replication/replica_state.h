@@ -53,6 +53,8 @@ class ReplicaState {
     return config.standby_count > 1 && count_ticks(interval) > 0 ? interval
                                                                  : options.failure_timeout / 4;
   }
+  // Rule D4: each listed standby has every released tick.
+  [[nodiscard]] bool requires_all_standbys() const { return options.failure_tolerance > 1; }
   [[nodiscard]] bool is_end_saved() const {
     return log.get_last_position().is_final && saved_tick == log.get_last_tick();
   }
@@ -112,7 +114,7 @@ class ReplicaState {
   bool is_tick_running = false;
   EventSequence first_event = 1;  // See Replica::set_first_event.
   bool is_leaving = false;
-  bool requests_takeover = false;  // As a primary: see StreamMessage.
+  bool requests_takeover = false;    // As a primary: see StreamMessage.
   std::uint8_t probing_percent = 0;  // See StandbyHealth.
   TimePoint transfer_end_time = TimePoint::min();  // See Primary::announce_transfer.
   bool is_missing_clients = false;

@@ -23,9 +23,12 @@ bool is_stalled_permanently(ReplicaState& state) {
     const VoterMonitor::Peer* const peer = monitor.find_peer(member.id);
     return peer != nullptr && peer->is_proven_gone;
   };
-  return state.revision == state.voter.get_record().revision &&
-         !monitor.has_quorum(/*counts_self=*/true,
-                             [](const VoterMonitor::Peer& peer) { return !peer.is_proven_gone; }) &&
+  const auto may_vote = [](const VoterMonitor::Peer& peer) { return !peer.is_proven_gone; };
+  // By rule P7, the last of two voters can still decide a record that lists this spare.
+  const bool may_decide_alone =
+      state.config.count_voters() == 2 && std::ranges::any_of(monitor.get_peers(), may_vote);
+  return state.revision == state.voter.get_record().revision && !may_decide_alone &&
+         !monitor.has_quorum(/*counts_self=*/true, may_vote) &&
          (is_proven_gone(state.config.primary) ||
           std::ranges::all_of(state.config.standbys, is_proven_gone));
 }

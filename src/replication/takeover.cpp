@@ -42,6 +42,7 @@ void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
       now < state_.pause_detector.get_grace_end()) {
     observation_start_ = now;
   }
+  update_peer_exclusion(now);
   if (!fetched_frames_ && can_seal(now)) {
     start_sealing(now);
   }
@@ -64,6 +65,30 @@ void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
       spares_.remove_exclusion(state_.config.primary.worker.id);
     }
     propose_if_ready(primary, now);
+  }
+}
+
+// Rule D4. Frames that only the other standby has were never released, and are dropped with it.
+void Takeover::update_peer_exclusion(TimePoint now) {
+  const std::optional<Peer>& peer = get_other_standby();
+  if (!state_.requires_all_standbys() || !peer || state_.channel.get_proposal() != nullptr) {
+    return;
+  }
+  const TimePoint silence_start =
+      std::max(peer->message_time, state_.pause_detector.get_grace_end());
+  const Duration timeout =
+      state_.options.failure_timeout / 2 + state_.channel.get_monitor().get_round_trip_time();
+  const bool is_excluded = (peer->is_gone || now - silence_start >= timeout) &&
+                           !state_.is_diverged &&
+                           state_.log.get_last_tick() >= state_.config.min_tick;
+  if (is_excluded != excluded_peer_.has_value()) {
+    std::swap(peer_, excluded_peer_);
+    if (fetched_frames_) {
+      fetched_frames_.emplace(state_.log.get_last_position());
+    }
+    if (excluded_peer_) {
+      spares_.exclude_machine(excluded_peer_->endpoint.worker, now);
+    }
   }
 }
 
@@ -102,7 +127,7 @@ bool Takeover::is_candidate() const {
 
 void Takeover::send_queries(TimePoint now) {
   query_time_ = now + std::clamp((now - start_time_) / 16, kMinQueryInterval, kMaxQueryInterval);
-  if (const std::optional<Peer>& peer = peer_) {
+  if (const std::optional<Peer>& peer = get_other_standby()) {
     const TakeoverQuery query{.is_seal = fetched_frames_.has_value(),
                               .offset = fetched_frames_ ? fetched_frames_->get_end_offset() : 0,
                               .bid = {get_decision(), state_.host.get_takeover_rank()}};
@@ -143,17 +168,19 @@ void Takeover::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePo
 }
 
 void Takeover::handle_replica_gone(ReplicaId id) {
-  if (peer_ && id == peer_->endpoint.id) {
-    peer_->is_gone = true;
+  if (std::optional<Peer>& peer = get_other_standby(); peer && id == peer->endpoint.id) {
+    peer->is_gone = true;
   }
 }
 
 bool Takeover::record_peer_message(ReplicaId sender, TimePoint now) {
-  if (!peer_ || sender != peer_->endpoint.id) {
+  std::optional<Peer>& peer = get_other_standby();
+  if (!peer || sender != peer->endpoint.id) {
     return false;
   }
-  peer_->message_time = now;
-  return true;
+  peer->message_time = now;
+  update_peer_exclusion(now);
+  return peer_.has_value();
 }
 
 bool Takeover::has_sealed_all() const { return fetched_frames_ && (!peer_ || peer_->log); }

@@ -11,6 +11,7 @@ namespace tickwire::replication {
 //      and a quorum have answered nothing is sealed, so a false suspicion costs the match nothing.
 //   2. Seal both standbys, and fetch the frames that this one lacks.
 //   3. Propose this replica, with a standby that holds the longest log.
+// Under rule D4, a standby that does not answer is left out of all three steps.
 // The fetched frames join the log only after the proposal has won.
 class Takeover {
  public:
@@ -53,6 +54,8 @@ class Takeover {
 
   // Returns false if `sender` is not the other standby.
   bool record_peer_message(ReplicaId sender, TimePoint now);
+  std::optional<Peer>& get_other_standby() { return peer_ ? peer_ : excluded_peer_; }
+  void update_peer_exclusion(TimePoint now);
   [[nodiscard]] bool is_peer_answering(TimePoint now) const;
   [[nodiscard]] bool can_seal(TimePoint now) const;
   void start_sealing(TimePoint now);
@@ -73,6 +76,7 @@ class Takeover {
   ReplicaState& state_;
   FollowerSet& spares_;
   std::optional<Peer> peer_;
+  std::optional<Peer> excluded_peer_;  // At most one of the two is set.
   CandidateSelection selection_;
   std::optional<AbortRequest> abort_request_;
   TimePoint start_time_;

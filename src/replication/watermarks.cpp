@@ -14,16 +14,20 @@ constexpr Duration kMaxRetainedTime = 30s;
 constexpr Duration kMinRetainedTime = 2s;
 constexpr std::size_t kMaxSpareBacklogBytes = std::size_t{256} << 20;
 
-Tick get_highest_acknowledged_tick(const ReplicaState& state, const FollowerSet& followers,
-                                   std::span<const ReplicaEndpoint> standbys) {
-  Tick tick = 0;
+// Returns the newest tick that one of `standbys` has acknowledged, or under rule D4 all of them.
+Tick get_acknowledged_tick(const ReplicaState& state, const FollowerSet& followers,
+                           std::span<const ReplicaEndpoint> standbys) {
+  Tick highest_tick = 0;
+  Tick lowest_tick = state.log.get_last_tick();
   for (const ReplicaEndpoint& standby : standbys) {
-    if (const Follower* follower = followers.find(standby.id);
-        follower != nullptr && !is_on_same_machine(standby, state.options.endpoint)) {
-      tick = std::max(tick, follower->get_progress().acknowledged_tick);
+    const Follower* const follower = followers.find(standby.id);
+    const Tick tick = follower != nullptr ? follower->get_progress().acknowledged_tick : 0;
+    if (!is_on_same_machine(standby, state.options.endpoint)) {
+      highest_tick = std::max(highest_tick, tick);
+      lowest_tick = std::min(lowest_tick, tick);
     }
   }
-  return tick;
+  return state.requires_all_standbys() ? std::min(lowest_tick, highest_tick) : highest_tick;
 }
 
 Tick get_trim_tick(const ReplicaState& state, const FollowerSet& followers) {
@@ -81,12 +85,12 @@ void advance_watermarks(ReplicaState& state, const FollowerSet& followers,
   Tick replicated_tick = state.log.get_last_tick();
   Tick durable_tick = state.durable_tick;
   if (state.config.standby_count > 0) {
-    replicated_tick = get_highest_acknowledged_tick(state, followers, state.config.standbys);
+    replicated_tick = get_acknowledged_tick(state, followers, state.config.standbys);
     durable_tick = get_twice_durable_tick(state, followers);
   }
   if (!next_standbys.empty()) {
     replicated_tick =
-        std::min(replicated_tick, get_highest_acknowledged_tick(state, followers, next_standbys));
+        std::min(replicated_tick, get_acknowledged_tick(state, followers, next_standbys));
   }
   state.advance_replicated_tick(replicated_tick, now);
   state.saved_tick = std::max(state.saved_tick, std::min(state.replicated_tick, durable_tick));

@@ -20,13 +20,16 @@ inline const ReplicaEndpoint* find_standby_in_shared_zone(const MatchConfig& con
   return nullptr;
 }
 
-// True if `config` would have one more zone with `spare` in the place of one of its standbys.
-inline bool adds_zone(const MatchConfig& config, const ReplicaEndpoint& spare) {
+// True if `config` would have one more zone, or one standby fewer in the primary's, with `spare`
+// instead of the standby in a shared zone.
+inline bool improves_zone_spread(const MatchConfig& config, const ReplicaEndpoint& spare) {
   const auto is_in_zone = [&](const ReplicaEndpoint& member) {
     return member.worker.zone == spare.worker.zone;
   };
-  return find_standby_in_shared_zone(config) != nullptr && !is_in_zone(config.primary) &&
-         std::ranges::none_of(config.standbys, is_in_zone);
+  const ReplicaEndpoint* const displaced = find_standby_in_shared_zone(config);
+  return displaced != nullptr && !is_in_zone(config.primary) &&
+         (displaced->worker.zone == config.primary.worker.zone ||
+          std::ranges::none_of(config.standbys, is_in_zone));
 }
 
 }  // namespace tickwire::replication

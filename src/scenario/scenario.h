@@ -70,6 +70,7 @@ struct MatchSection {
   int count = 1;
   int player_count = 64;
   int tick_rate = 60;
+  int failure_tolerance = 1;
   double start_spread_s = 0;
   double extra_tick_cost_us = 0;
   double extra_load_cost_ms = 0;

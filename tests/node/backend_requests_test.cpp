@@ -54,6 +54,12 @@ TEST_F(BackendRequestsTest, InvalidRequestsNameTheirCause) {
   spec = make_test_spec("other");
   spec.standby_count = 0;
   EXPECT_THAT(get_error(CreateMatchRequest{spec}), is_error(kInvalid, "standby_count (0)"));
+  spec.standby_count = 1;
+  spec.failure_tolerance = 2;
+  EXPECT_THAT(get_error(CreateMatchRequest{spec}),
+              is_error(kInvalid, "needs a standby_count of 2"));
+  spec.failure_tolerance = 3;
+  EXPECT_THAT(get_error(CreateMatchRequest{spec}), is_error(kInvalid, "failure_tolerance (3)"));
   EXPECT_THAT(get_error(GetMatchRequest{"a/b"}), is_error(kInvalid, "match_id"));
   EXPECT_THAT(get_error(GetMatchRequest{"absent"}), is_error(StatusCode::kNotFound, "absent"));
   EXPECT_THAT(get_error(IssueTokenRequest{"m", "p", std::string(257, 'x')}),

@@ -66,7 +66,7 @@ TEST_F(ProbeOrderTest, UnusedZoneIsFirstButDoesNotFillTheSecondRound) {
 TEST_F(ProbeOrderTest, SearchForAnUnusedZoneHasNoTargetWhileThatZoneDrains) {
   add_nodes(5, 2);
   constraints.retained_workers = {records[0].workers[0].endpoint, records[1].workers[0].endpoint};
-  constraints.requires_unused_zone = true;
+  constraints.requires_better_zone = true;
   EXPECT_THAT(list_targets(&WorkerEndpoint::node), testing::ElementsAre("node-2", "node-2"));
   records[2].state = MembershipState::kDraining;
   EXPECT_THAT(list_targets(&WorkerEndpoint::node), testing::IsEmpty());

@@ -217,6 +217,25 @@ TEST_F(ZonePartitionTest, LossOfOneOfTwoZonesDelaysNoMatchWithoutClients) {
   EXPECT_EQ(count_available_matches(), kMatchCount);
 }
 
+TEST_F(ZonePartitionTest, LossOfOneOfTwoZonesAbortsNoMatch) {
+  start_matches(/*zone_count=*/2, /*standby_count=*/2);
+  kill_nodes();
+  EXPECT_LT(measure_max_gap_s(), 0.5);
+  EXPECT_EQ(count_available_matches(), kMatchCount);
+}
+
+TEST_F(ZonePartitionTest, LossOfOneOfTwoZonesAbortsNoMatchSoonAfterAFailover) {
+  start_matches(/*zone_count=*/2, /*standby_count=*/2);
+  cluster->get_node(0).set_conditions({.is_paused = true});
+  cluster->run_for(1s);
+  ASSERT_GT(count_events(NodeEventKind::kPrimaryChanged), 0);
+  cluster->get_node(0).set_conditions({});
+  cluster->run_for(6s);
+  kill_nodes();
+  EXPECT_LT(measure_max_gap_s(), 0.5);
+  EXPECT_EQ(count_available_matches(), kMatchCount);
+}
+
 TEST_F(ZonePartitionTest, MatchesFailOverIfTheirClientsFailWithTheZone) {
   start_matches(/*zone_count=*/2, /*standby_count=*/1);
   players.clear();

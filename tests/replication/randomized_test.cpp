@@ -24,11 +24,15 @@ Value draw_element(Random& random, const std::array<Value, Size>& values) {
   return values[random.draw_bits() % Size];
 }
 
-ReplicaClusterOptions draw_options(std::uint64_t seed) {
+// The parameter is the match's failure_tolerance.
+using RandomizedReplicationTest = testing::TestWithParam<int>;
+
+ReplicaClusterOptions draw_options(std::uint64_t seed, int failure_tolerance) {
   Random random(seed * 31);
   return {.seed = seed,
           .machine_count = random.draw_int(4, 6),
-          .standby_count = random.draw_bool(0.7) ? 2 : 1,
+          .standby_count = random.draw_bool(0.7) ? 2 : failure_tolerance,
+          .failure_tolerance = failure_tolerance,
           .tick_rate = draw_element(random, std::array{20, 60, 60, 128}),
           .link_delay = draw_element(random, std::array<Duration, 3>{50us, 500us, 8ms}),
           .link_jitter = draw_element(random, std::array<Duration, 3>{10us, 1ms, 20ms}),
@@ -148,10 +152,10 @@ bool has_lost_quorum(const ReplicaCluster& cluster) {
          (count != 1 || config.count_voters() != 2);
 }
 
-TEST(RandomizedReplicationTest, MatchSurvivesOverlappingFaultsThatDestroyNoReplica) {
+TEST_P(RandomizedReplicationTest, MatchSurvivesOverlappingFaultsThatDestroyNoReplica) {
   const auto [first_seed, seed_count] = get_seed_range();
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    ReplicaCluster cluster(draw_options(seed));
+    ReplicaCluster cluster(draw_options(seed, GetParam()));
     cluster.create_match();
     ASSERT_TRUE(cluster.run_until([&] { return cluster.is_steady(); }, 3s))
         << cluster.describe_state();
@@ -161,10 +165,10 @@ TEST(RandomizedReplicationTest, MatchSurvivesOverlappingFaultsThatDestroyNoRepli
   }
 }
 
-TEST(RandomizedReplicationTest, MatchRecoversOrFinishesAndLeaksNoReplicaUnderAnyFaults) {
+TEST_P(RandomizedReplicationTest, MatchRecoversOrFinishesAndLeaksNoReplicaUnderAnyFaults) {
   const auto [first_seed, seed_count] = get_seed_range();
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    ReplicaCluster cluster(draw_options(seed));
+    ReplicaCluster cluster(draw_options(seed, GetParam()));
     if (cluster.random.draw_bool(0.2)) {
       cluster.final_tick = cluster.random.draw_int(1, 400);
     }
@@ -186,10 +190,10 @@ TEST(RandomizedReplicationTest, MatchRecoversOrFinishesAndLeaksNoReplicaUnderAny
 }
 
 // Recovery must be safe even if it starts while the match has a quorum and is about to end.
-TEST(RandomizedReplicationTest, OutcomeRecoveryAtAnyTimeAgreesWithTheVoters) {
+TEST_P(RandomizedReplicationTest, OutcomeRecoveryAtAnyTimeAgreesWithTheVoters) {
   const auto [first_seed, seed_count] = get_seed_range();
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    ReplicaClusterOptions options = draw_options(seed);
+    ReplicaClusterOptions options = draw_options(seed, GetParam());
     options.machine_count = 2 + static_cast<int>(seed % 7);
     options.zone_count = 1 + static_cast<int>(seed % 3);
     ReplicaCluster cluster(options);
@@ -211,10 +215,10 @@ TEST(RandomizedReplicationTest, OutcomeRecoveryAtAnyTimeAgreesWithTheVoters) {
   }
 }
 
-TEST(RandomizedReplicationTest, MatchResumesWithinTwoSecondsOfEverySingleFault) {
+TEST_P(RandomizedReplicationTest, MatchResumesWithinTwoSecondsOfEverySingleFault) {
   const auto [first_seed, seed_count] = get_seed_range();
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    ReplicaCluster cluster(draw_options(seed));
+    ReplicaCluster cluster(draw_options(seed, GetParam()));
     cluster.create_match();
     for (int count = 0; count < 3; ++count) {
       ASSERT_TRUE(cluster.run_until([&] { return cluster.is_steady(); }, 3s))
@@ -228,6 +232,9 @@ TEST(RandomizedReplicationTest, MatchResumesWithinTwoSecondsOfEverySingleFault) 
     ASSERT_LT(cluster.max_release_gap, 2s) << cluster.describe_state();
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(FailureTolerance, RandomizedReplicationTest, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace tickwire::test

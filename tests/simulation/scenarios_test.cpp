@@ -136,7 +136,8 @@ TEST_P(FaultScenarioTest, PassesWithItsBounds) {
 INSTANTIATE_TEST_SUITE_P(Scenarios, FaultScenarioTest,
                          testing::Values("failover", "standby_faults", "primary_and_store_leader",
                                          "gray_failures", "rolling_drain", "power_loss",
-                                         "event_backlog", "store_outage", "store_restore"),
+                                         "event_backlog", "store_outage", "store_restore",
+                                         "double_failure"),
                          [](const auto& test) { return std::string(test.param); });
 
 // The clients still receive an event storm from the primary when a standby that was isolated before
@@ -208,7 +209,8 @@ TEST(QuickSweepTest, EverySeedKeepsThePromises) {
                     }});
   EXPECT_EQ(summary.seed_count, seed_count);
   // This mark also matches symptoms with other causes, and none of these seeds needs it.
-  EXPECT_FALSE(summary.known_issue_seeds.contains("OnlyMatchOfASlowWorkerMovesToAWorkerWithPlayers"));
+  EXPECT_FALSE(
+      summary.known_issue_seeds.contains("OnlyMatchOfASlowWorkerMovesToAWorkerWithPlayers"));
   EXPECT_GT(summary.primary_change_count, seed_count / 2);
   EXPECT_GT(summary.checked.events, seed_count);
 }

@@ -20,6 +20,7 @@ struct ReplicaClusterOptions {
   std::uint64_t seed = 1;
   int machine_count = 5;
   int standby_count = 2;
+  int failure_tolerance = 1;
   int tick_rate = 60;
   Duration failure_timeout = 100ms;
   Duration link_delay = 500us;
@@ -85,7 +86,8 @@ class ReplicaCluster {
           replica({.match_id = kMatchId,
                    .endpoint = endpoint,
                    .tick_rate = owner.options.tick_rate,
-                   .failure_timeout = owner.options.failure_timeout},
+                   .failure_timeout = owner.options.failure_timeout,
+                   .failure_tolerance = owner.options.failure_tolerance},
                   *this, voter, owner.now) {}
 
     void send_message(const ReplicaEndpoint& destination, ByteSpan message) override {
@@ -471,7 +473,7 @@ class ReplicaCluster {
     Result<ReplicaEndpoint> result = Status(
         are_workers_full ? StatusCode::kResourceExhausted : StatusCode::kNotFound, "no worker");
     // All machines are in one zone.
-    if (!candidates.empty() && !are_workers_full && !request.requires_unused_zone) {
+    if (!candidates.empty() && !are_workers_full && !request.requires_better_zone) {
       result =
           add_host(candidates[random.draw_bits() % candidates.size()], host.voter.get_incarnation())
               .endpoint;
@@ -784,6 +786,10 @@ class ReplicaCluster {
       require(!is_leading || standby == nullptr ||
                   is_prefix(standby->history, standby->history.size(), primary->history),
               "a listed standby's log is a prefix of its primary's");
+      require(options.failure_tolerance == 1 || standby == nullptr ||
+                  standby->history.size() >= released.size() ||
+                  standby->history.size() < config.min_tick,
+              "every listed standby that has min_tick holds every released tick");
       is_recoverable |= standby == nullptr || standby->history.size() >= released.size();
     }
     // A candidate that has found no spare in time is the only holder of min_tick.

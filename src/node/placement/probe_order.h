@@ -10,13 +10,18 @@ namespace tickwire {
 
 inline constexpr std::size_t kMaxProbeCount = 256;  // Per placement.
 
+// Of a standby's zone, from best to worst. A match does not survive the loss of a zone that has its
+// primary and a standby, but does survive that of both standbys.
+enum class ZoneOverlap : std::uint8_t { kNone, kWithStandby, kWithPrimary };
+
 struct PlacementConstraints : StandbyRequest {
   std::string build;
   std::set<std::string> failed_machines;  // Used only if no other machine takes the replica.
 
-  // True if a retained worker has the same `domain`, its machine or zone, as `worker`.
-  [[nodiscard]] bool shares_domain(const WorkerEndpoint& worker,
-                                   std::string WorkerEndpoint::* domain) const;
+  [[nodiscard]] bool has_retained_machine(const std::string& machine) const;
+  // Compares `zone` with those of the first `worker_count` retained workers.
+  [[nodiscard]] ZoneOverlap get_zone_overlap(const std::string& zone,
+                                             std::size_t worker_count) const;
   [[nodiscard]] bool is_node_excluded(const std::string& name) const;
 };
 
@@ -24,7 +29,7 @@ struct ProbeTarget {
   const WorkerEndpoint* worker = nullptr;  // Owned by the NodeList.
   LoadLevel load{};
   bool has_machine_failed = false;
-  bool shares_zone = false;
+  ZoneOverlap zone_overlap = ZoneOverlap::kNone;
 
   [[nodiscard]] bool is_reported_full() const { return load >= LoadLevel::kFull; }
 };

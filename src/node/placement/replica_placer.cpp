@@ -51,7 +51,7 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
     }
     nodes_ = context_.nodes;
     targets_ = order_probe_targets(*nodes_, constraints_, context_.io.get_entropy().draw_id());
-    if (constraints_.requires_unused_zone) {  // Repeated for as long as the match runs.
+    if (constraints_.requires_better_zone) {  // Repeated for as long as the match runs.
       targets_.resize(std::min(targets_.size(), 4 * kFirstRoundProbeCount));
     }
     start_round();
@@ -67,7 +67,7 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
 
     [[nodiscard]] auto get_class() const {
       return std::tuple(lacks_capacity, target.has_machine_failed && score != kCreatorScore,
-                        target.shares_zone);
+                        target.zone_overlap);
     }
   };
 
@@ -87,7 +87,7 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
       return;
     }
     ++round_;
-    has_probed_unused_zone_ = !targets_[probe_count_].shares_zone;
+    best_zone_overlap_ = targets_[probe_count_].zone_overlap;
     const std::size_t end_count = std::max(kFirstRoundProbeCount, 4 * probe_count_);
     for (; probe_count_ < end_count && has_unprobed_target(); ++probe_count_) {
       ++pending_probe_count_;
@@ -99,7 +99,7 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
 
   void handle_report(const ProbeTarget& target, int round, const Result<LoadReport>& report) {
     const bool is_candidate = report.is_ok() && report->is_eligible &&
-                              (report->has_capacity || !constraints_.requires_unused_zone) &&
+                              (report->has_capacity || !constraints_.requires_better_zone) &&
                               accepts_score(report->score);
     if (is_candidate) {
       candidates_.push_back({target, !report->has_capacity, report->score});
@@ -116,7 +116,7 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
       try_best_candidate();
     } else if (is_candidate && report->has_capacity) {
       const bool is_fallback =
-          target.has_machine_failed || (target.shares_zone && has_probed_unused_zone_);
+          target.has_machine_failed || target.zone_overlap > best_zone_overlap_;
       context_.scheduler.run_after(
           is_fallback && !constraints_.is_urgent ? kFallbackGracePeriod : kProbeGracePeriod,
           [self = shared_from_this(), round] {
@@ -231,7 +231,7 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
   }
 
   void report_failure() {
-    if (!constraints_.requires_unused_zone) {
+    if (!constraints_.requires_better_zone) {
       context_.messages.send_to_control_plane(NodeListRefreshRequested{});
     }
     const std::vector<std::string> builds = nodes_->list_builds();
@@ -284,8 +284,8 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
   std::size_t probe_count_ = 0;
   std::size_t answer_count_ = 0;
   int round_ = 0;
-  std::size_t pending_probe_count_ = 0;  // Of the current round.
-  bool has_probed_unused_zone_ = false;  // In the current round.
+  std::size_t pending_probe_count_ = 0;                 // Of the current round.
+  ZoneOverlap best_zone_overlap_ = ZoneOverlap::kNone;  // Of the current round.
   int score_change_count_ = 0;
   Status overload_error_;
   Status load_error_;

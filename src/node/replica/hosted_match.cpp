@@ -36,7 +36,8 @@ HostedMatch::HostedMatch(const ReplicaServices& services, const ReplicaDescripti
       replica_({.match_id = spec_.match_id,
                 .endpoint = {id_, worker_.options.endpoint},
                 .tick_rate = spec_.tick_rate,
-                .failure_timeout = worker_.options.failure_timeout},
+                .failure_timeout = worker_.options.failure_timeout,
+                .failure_tolerance = spec_.failure_tolerance},
                *this, *voter_, worker_.get_now()) {
   select_next_task();
 }

@@ -73,6 +73,7 @@ Status validate_fields(const CreateMatchRequest& request) {
     return make_error(StatusCode::kInvalidArgument,
                       R"(match_id must not be "{}", which HTTP clients remove from a path)", id);
   }
+  TICKWIRE_RETURN_IF_ERROR(validate_failure_tolerance(request.spec));
   return validate_range("the size of the match's settings in bytes", serialize(request.spec).size(),
                         0, kMaxSpecBytes);
 }

@@ -211,8 +211,10 @@ struct MatchProgress {
   TimePoint report_time;
   // The nodes of the standbys that could take over now, if known.
   std::optional<std::vector<std::string>> ready_standby_nodes;
+  int failure_tolerance = 1;
+  bool is_degraded = false;  // See Replica::is_degraded.
   TICKWIRE_FIELDS(replicated_tick, saved_tick, player_count, spectator_count, snapshot_rate_limit,
-                  start_time, report_time, ready_standby_nodes)
+                  start_time, report_time, ready_standby_nodes, failure_tolerance, is_degraded)
 };
 
 struct RosterToken {

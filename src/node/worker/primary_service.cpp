@@ -35,7 +35,9 @@ MatchStatus get_match_status(const HostedMatch& match, const MatchRunner& runner
                             std::min(match.get_snapshot_rate_limit(), match.get_spec().tick_rate),
                         .start_time = replica.get_start_time(),
                         .report_time = now,
-                        .ready_standby_nodes = std::move(ready_standby_nodes)}};
+                        .ready_standby_nodes = std::move(ready_standby_nodes),
+                        .failure_tolerance = match.get_spec().failure_tolerance,
+                        .is_degraded = replica.is_degraded()}};
 }
 
 PlayerList list_players(MatchRunner& runner, TimePoint now) {

@@ -120,7 +120,8 @@ void VoterMonitor::update(TimePoint now) {
   if (read_ && now >= read_->send_time) {
     read_->send_time = get_retry_time(read_->start_time, now);
     for (Peer& peer : peers_) {
-      if (peer.query_time < read_->start_time) {
+      // While a prolonged read lacks a quorum, a voter that has answered may get a newer record.
+      if (peer.query_time < std::max(read_->start_time, now - kReadTimeout)) {
         send_query(peer, /*is_releasing=*/false, now);
       }
     }

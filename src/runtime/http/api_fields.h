@@ -50,6 +50,7 @@ inline void map_fields(JsonMapper& mapper, CreateMatchRequest& request) {
   mapper.map("spectator_capacity", spec.spectator_capacity);
   mapper.map("tick_rate", spec.tick_rate);
   mapper.map("standby_count", spec.standby_count);
+  mapper.map("failure_tolerance", spec.failure_tolerance);
   mapper.map("max_downlink_kbit_s", spec.max_downlink_kbit_s);
   mapper.map("parameters", spec.parameters);
   mapper.map("labels", spec.labels);
@@ -183,6 +184,8 @@ inline void map_fields(JsonMapper& mapper, MatchProgress& progress) {
   mapper.map_seconds("monotonic_start_time_s", progress.start_time);
   mapper.map_seconds("monotonic_report_time_s", progress.report_time);
   mapper.map("ready_standby_nodes", progress.ready_standby_nodes);
+  mapper.map("failure_tolerance", progress.failure_tolerance);
+  mapper.map("is_degraded", progress.is_degraded);
 }
 
 inline void map_fields(JsonMapper& mapper, RosterToken& token) {

@@ -78,8 +78,23 @@ std::vector<TimeInterval> list_hits(const RunState& state, const PlacedReplica& 
   return hits;
 }
 
-bool has_two_hits(const RunState& state, Members replicas, const TimeInterval& interval,
-                  FaultFilter filter) {
+bool has_all_hit_at_once(const RunState& state, Members replicas, const TimeInterval& interval,
+                         FaultFilter filter) {
+  return replicas.empty() ||
+         std::ranges::any_of(list_hits(state, replicas.front(), filter),
+                             [&](const TimeInterval& hit) {
+                               return hit.overlaps(interval) &&
+                                      has_all_hit_at_once(state, replicas.subspan(1),
+                                                          hit.intersect(interval), filter);
+                             });
+}
+
+// True if more of `replicas` had a hit at once than the match tolerates.
+bool exceeds_tolerance(const RunState& state, Members replicas, const TimeInterval& interval,
+                       FaultFilter filter) {
+  if (state.scenario.match.failure_tolerance > 1 && replicas.size() > 2) {
+    return has_all_hit_at_once(state, replicas, interval, filter);
+  }
   const ClusterSection& cluster = state.scenario.cluster;
   std::vector<std::pair<int, TimeInterval>> earlier_hits;  // With the index of their machine.
   for (const PlacedReplica& replica : replicas) {
@@ -123,11 +138,11 @@ bool holds_in_any_configuration_or_proposal(const TrackedMatch& match, const Tim
          });
 }
 
-bool has_two_hits(const RunState& state, const TrackedMatch& match, const TimeInterval& interval,
-                  FaultFilter filter) {
+bool exceeds_tolerance(const RunState& state, const TrackedMatch& match,
+                       const TimeInterval& interval, FaultFilter filter) {
   return holds_in_any_configuration_or_proposal(
       match, interval, [&](Members replicas, const TimeInterval& part) {
-        return has_two_hits(state, replicas, part, filter);
+        return exceeds_tolerance(state, replicas, part, filter);
       });
 }
 
@@ -243,26 +258,31 @@ bool was_creation_impossible(const RunState& state, const TrackedMatch& match,
           count_usable_machines(state, extended) <= state.scenario.cluster.standby_count);
 }
 
-// Nothing is released from one copy, so a match stalls while its only standby is replaced.
-bool had_fault_of_only_standby(const RunState& state, const TrackedMatch& match,
-                               const TimeInterval& interval,
-                               FaultFilter filter = disables_replicas) {
+// A match stalls while a required standby is replaced.
+bool had_fault_of_required_standby(const RunState& state, const TrackedMatch& match,
+                                   const TimeInterval& interval,
+                                   FaultFilter filter = disables_replicas) {
   const auto is_hit = [&](Members replicas, const TimeInterval& part) {
-    return replicas.size() == 2 && part.overlaps_any(list_hits(state, replicas.back(), filter));
+    return std::ranges::any_of(get_required_standbys(state.scenario, replicas),
+                               [&](const PlacedReplica& standby) {
+                                 return part.overlaps_any(list_hits(state, standby, filter));
+                               });
   };
   return holds_in_any_configuration_or_proposal(match, interval, is_hit);
 }
 
 // That replacement has as much time as a failover, from the start of the fault.
-bool was_replacing_only_standby(const RunState& state, const TrackedMatch& match,
-                                const TimeInterval& interval) {
+bool was_replacing_required_standby(const RunState& state, const TrackedMatch& match,
+                                    const TimeInterval& interval) {
   const auto is_hit = [&](Members replicas, const TimeInterval& part) {
-    return replicas.size() == 2 &&
-           std::ranges::any_of(
-               list_hits(state, replicas.back(), disables_replicas), [&](const TimeInterval& hit) {
-                 const TimePoint start = std::max(hit.start, replicas.back().first_seen_time);
-                 return part.overlaps(hit.intersect({hit.start, start + kPrimaryFaultTimeout}));
-               });
+    return std::ranges::any_of(
+        get_required_standbys(state.scenario, replicas), [&](const PlacedReplica& standby) {
+          return std::ranges::any_of(
+              list_hits(state, standby, disables_replicas), [&](const TimeInterval& hit) {
+                const TimePoint start = std::max(hit.start, standby.first_seen_time);
+                return part.overlaps(hit.intersect({hit.start, start + kPrimaryFaultTimeout}));
+              });
+        });
   };
   return holds_in_any_configuration_or_proposal(match, interval, is_hit);
 }
@@ -316,7 +336,7 @@ Explanation explain_abort(const RunState& state, const TrackedMatch& match, Time
     return {};
   }
   const TimeInterval interval{match.end_time - kMaxAbortDelay, time};
-  if (state.options.allows_aborts || has_lost_two_replicas(state, match, interval) ||
+  if (state.options.allows_aborts || has_lost_too_many_replicas(state, match, interval) ||
       was_majority_killed_or_partitioned(state, match, interval)) {
     return {.is_beyond_failure_model = true};
   }
@@ -373,16 +393,16 @@ bool was_match_disabled(const RunState& state, const TrackedMatch& match,
   const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
   const int machine_count = state.scenario.cluster.get_machine_count();
   const bool needs_new_member = had_primary_fault(state, match, extended, disables_replicas) ||
-                                had_fault_of_only_standby(state, match, extended) ||
-                                has_two_hits(state, match, extended, disables_replicas);
+                                had_fault_of_required_standby(state, match, extended) ||
+                                exceeds_tolerance(state, match, extended, disables_replicas);
   return explain_abort(state, match, interval.end).is_beyond_failure_model ||
          (needs_new_member &&
-          (has_two_hits(state, match, extended, disables_replicas) ||
+          (exceeds_tolerance(state, match, extended, disables_replicas) ||
            count_usable_machines(state, extended) < std::min(machine_count, 2))) ||
          (had_no_quorum(state, match, extended) &&
           (had_primary_fault(state, match, extended) ||
            had_primary_fault_without_quorum(state, match, interval.end) ||
-           had_fault_of_only_standby(state, match, extended)));
+           had_fault_of_required_standby(state, match, extended)));
 }
 
 // A client knows only the members that it last heard of. If all their machines stay down, it needs
@@ -512,7 +532,7 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
       return has_ended_on_request || has_later_fault(incident) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kRateMissed:
-      return has_ended_on_request || was_replacing_only_standby(state, match, interval) ||
+      return has_ended_on_request || was_replacing_required_standby(state, match, interval) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kStandbyDiverged:
       return state.scenario.simulation.game_variant == GameVariant::kMisdeclared;
@@ -560,7 +580,8 @@ std::string_view find_known_issue(const RunState& state, const Incident& inciden
   if (had_primary_fault(state, match, extended, is_throttle)) {
     return "PlayResumesIfAPrimaryIsThrottledAndTwoMachinesAreLeft";
   }
-  return incident.kind == kRateMissed && had_fault_of_only_standby(state, match, interval, is_throttle)
+  return incident.kind == kRateMissed &&
+                 had_fault_of_required_standby(state, match, interval, is_throttle)
              ? "PlayContinuesIfNoMachineCanReplaceTheStandby"
              : "";
 }
@@ -602,9 +623,9 @@ bool has_measured_no_match(const RunState& state) {
 
 }  // namespace
 
-bool has_lost_two_replicas(const RunState& state, const TrackedMatch& match,
-                           const TimeInterval& interval) {
-  return has_two_hits(state, match, interval, is_replica_loss);
+bool has_lost_too_many_replicas(const RunState& state, const TrackedMatch& match,
+                                const TimeInterval& interval) {
+  return exceeds_tolerance(state, match, interval, is_replica_loss);
 }
 
 std::vector<std::string> list_run_failures(const RunState& state) {
@@ -614,10 +635,10 @@ std::vector<std::string> list_run_failures(const RunState& state) {
         explain_abort(state, match, TimeInterval{{}, match.end_time}.extend_end(1ns).end);
     if (match.state == TrackedMatch::State::kAborted && !abort.is_beyond_failure_model) {
       failures.push_back(mark_known_issue(
-          abort.known_issue,
-          fmt::format(
-              "{} aborted {:.3f} s after the start, though no faults took two of its replicas: {}",
-              match.id, to_seconds(match.end_time - state.start_time), match.abort_reason)));
+          abort.known_issue, fmt::format("{} aborted {:.3f} s after the start, though it lost no "
+                                         "more replicas than it tolerates: {}",
+                                         match.id, to_seconds(match.end_time - state.start_time),
+                                         match.abort_reason)));
     }
     if (!state.options.is_cluster_external && had_members_on_one_machine(state, match)) {
       failures.push_back(fmt::format("{} had two replicas on one machine", match.id));

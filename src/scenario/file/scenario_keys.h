@@ -104,6 +104,7 @@ void visit_keys(auto& visitor, MatchSection& match) {
   visitor.visit_number("count", match.count, 1, kMaxScenarioMatchCount);
   visitor.visit_number("player_count", match.player_count, 1, kMaxPlayerCount);
   visitor.visit_number("tick_rate", match.tick_rate, kMinTickRate, kMaxTickRate);
+  visitor.visit_number("failure_tolerance", match.failure_tolerance, 1, 2);
   visitor.visit_number("start_spread_s", match.start_spread_s, 0, kMaxScenarioSeconds);
   visitor.visit_number("extra_tick_cost_us", match.extra_tick_cost_us, 0, 1'000'000);
   visitor.visit_number("extra_load_cost_ms", match.extra_load_cost_ms, 0, 50'000);

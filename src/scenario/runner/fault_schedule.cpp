@@ -151,9 +151,12 @@ std::string FaultSchedule::start_cluster_fault(const Fault& fault,
       handle_primary_fault(match, fault);
     } else if (is_running(match) && disables_replicas(fault, state_.scenario) &&
                fault.action != FaultAction::kIsolateFromClients && !match.configurations.empty()) {
-      const std::vector<PlacedReplica>& replicas = match.configurations.back().replicas;
-      if (replicas.size() == 2 && hit_nodes.contains(replicas.back().node_index)) {
-        handle_only_standby_fault(match);
+      if (std::ranges::any_of(
+              get_required_standbys(state_.scenario, match.configurations.back().replicas),
+              [&](const PlacedReplica& standby) {
+                return hit_nodes.contains(standby.node_index);
+              })) {
+        handle_required_standby_fault(match);
       }
     }
   }
@@ -391,7 +394,7 @@ void FaultSchedule::set_resume_deadlines(ClientIndex client) {
 
 // The match stalls until it has another standby. That sets a new deadline, also for the clients
 // that have not yet resumed after a fault of their own.
-void FaultSchedule::handle_only_standby_fault(TrackedMatch& match) {
+void FaultSchedule::handle_required_standby_fault(TrackedMatch& match) {
   const TimePoint now = state_.get_now();
   match.stall_fault_times.push_back(now);
   for (const ClientIndex index : match.clients) {

@@ -43,7 +43,7 @@ class FaultSchedule {
   void handle_game_crash(TrackedMatch& match, const NodeEvent& event);
   void expect_resume(const TrackedMatch& match);
   void set_resume_deadlines(ClientIndex client);
-  void handle_only_standby_fault(TrackedMatch& match);
+  void handle_required_standby_fault(TrackedMatch& match);
   void handle_primary_fault(TrackedMatch& match, const Fault& fault);
   [[nodiscard]] TimePoint get_end_time(const Fault& fault) const;
 

@@ -85,6 +85,7 @@ void MatchTracker::create_match(std::size_t number, int generation) {
                  .player_capacity = static_cast<std::size_t>(scenario.match.player_count),
                  .tick_rate = scenario.match.tick_rate,
                  .standby_count = scenario.cluster.standby_count,
+                 .failure_tolerance = scenario.match.failure_tolerance,
                  .parameters = scenario.parameters,
                  .allows_fault_injection = needs_match_fault_injection(scenario),
                  .max_downlink_kbit_s = scenario.match.max_downlink_kbit_s};

@@ -18,6 +18,15 @@ struct PlacedReplica {
   bool is_time_exact = false;  // Its node reported its seed at `first_seen_time`.
 };
 
+// Returns the standbys whose acknowledgement each release needs: the only one, or with a
+// `failure_tolerance` of 2 all. `replicas` starts with the primary.
+inline std::span<const PlacedReplica> get_required_standbys(
+    const Scenario& scenario, std::span<const PlacedReplica> replicas) {
+  return replicas.size() == 2 || (!replicas.empty() && scenario.match.failure_tolerance > 1)
+             ? replicas.subspan(1)
+             : replicas.first(0);
+}
+
 struct ObservedConfiguration {
   TimePoint time;
   std::vector<PlacedReplica> replicas;

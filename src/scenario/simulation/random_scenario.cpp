@@ -61,6 +61,8 @@ class ScenarioGenerator {
     draw_witness_faults();
     draw_store_use();
     draw_cpu_steal();
+    random_ = Random(Random(scenario_.seed ^ 0xd0b1'0000'0000).draw_bits());
+    draw_failure_tolerance();
     return std::move(scenario_);
   }
 
@@ -423,6 +425,23 @@ class ScenarioGenerator {
     };
     if (random_.draw_bool(0.7) && std::ranges::none_of(scenario_.faults, loses_store_data)) {
       scenario_.simulation.outbox_retention_s = 0;
+    }
+  }
+
+  // Half of these runs also lose two replicas at once. Overload is sized for the loss of one.
+  void draw_failure_tolerance() {
+    if (random_.draw_bool(0.75) || scenario_.cluster.standby_count < 2 ||
+        scenario_.simulation.extra_snapshot_cost_us > 0) {
+      return;
+    }
+    scenario_.match.failure_tolerance = 2;
+    if (random_.draw_bool(0.5)) {
+      const auto action = choose<FaultAction>(
+          {{kKill, 4}, {kKillWipe, 1}, {kPowerLoss, 1}, {kPause, 2}, {kPartition, 2}});
+      const double time_s = draw_number(0, std::min(scenario_.duration_s, 2.0));
+      Fault& fault = add_timed_fault(action, time_s, draw_number(0.1, 3));
+      fault.targets = {choose<FaultTarget>({{kPrimary, 3}, {kStandby, 1}}), kStandby};
+      scenario_.duration_s = std::max(scenario_.duration_s, round_number(time_s + 2.5));
     }
   }
 
