@@ -77,6 +77,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The cost of per-match consensus at peak](control-plane-cost.md)
 - [Drains and damaged outbox files](drain-and-damaged-files.md)
 - [Event pages of a running match over a slow link](event-pages.md)
+- [Surviving two machines at once, and other gaps between failures](failure-tolerance.md)
 - [Verifying a generated match id](generated-match-ids.md)
 - [The node directory, and placement by reported load](node-directory.md)
 - [The outbox: one loop from a replica's file to the store](outbox.md)
