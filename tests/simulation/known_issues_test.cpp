@@ -91,6 +91,23 @@ TEST(SlowLinkTest, PlayResumesIfAThrottledPrimarysPeersLoseDatagrams) {
   expect_no_failure(read_open_fault("sweep_9015182"), kLateResume);
 }
 
+// No voter of one record has a later one on disk, so rule O2 never allows the end.
+TEST(EndKnownIssueTest, MatchEndsAfterItsLastVoterWasKilledWithAFullDisk) {
+  expect_known_scenario_failure(read_open_fault("sweep_7000018"), "could not fsync", 10);
+}
+
+TEST(SweepSeedTest, PlayResumesIfTheGameHangsWhileThePrimaryHasLostItsClients) {
+  expect_no_failure(read_open_fault("sweep_4007597"), kLateResume, 1);
+}
+
+TEST(SweepSeedTest, SpareOutlastsALongOutageOfItsCandidate) {
+  expect_no_failure(read_open_fault("sweep_2005591"), "", 1);
+}
+
+TEST(SweepSeedTest, PlayResumesAfterATakeoverInAPartition) {
+  expect_no_failure(read_open_fault("sweep_117712"), "", 1);
+}
+
 TEST(LossyPathTest, LargeFramesCrossALongAndLossyPath) {
   expect_no_failure(read_open_fault("large_frames_on_lossy_path"), kLateResume, 3);
 }

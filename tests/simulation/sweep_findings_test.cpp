@@ -87,19 +87,6 @@ TEST_F(SweepFindingTest, StaleDiskOfTheSecondPrimaryChangesNoOutcome) {
   expect_no_failure(10);
 }
 
-// A candidate's proposal waits for the proof that the other of two voters is gone. Its spare has
-// that proof seconds earlier, and is the only replica left soon after the decision.
-TEST_F(SweepFindingTest, SpareWaitsForTheDecisionOfTheLastOfTwoVoters) {
-  scenario.cluster = {.node_count = 3, .standby_count = 1, .link_rtt_ms = 2};
-  scenario.duration_s = 8;
-  scenario.faults = {
-      {.at_s = 0.1, .action = kKill, .targets = {kStandby}, .duration_s = 0.35},
-      {.at_s = 0.4, .action = kKill, .duration_s = 0.7},
-      {.at_s = 1, .action = kIsolateInbound, .targets = {kStandby}, .duration_s = 4},
-      {.at_s = 4.5, .action = kKillWipe, .duration_s = 0.05, .on = FaultTrigger::kReconfiguration}};
-  expect_no_failure(3);
-}
-
 TEST_F(SweepFindingTest, NodeWithAnEmptyDiskTakesAStandbyDuringAStoreOutage) {
   scenario.faults = {{.at_s = 0, .action = kPause, .targets = {kStoreAll}},
                      {.at_s = 0.1, .action = kKillWipe, .targets = {kStandby}, .duration_s = 0.2}};

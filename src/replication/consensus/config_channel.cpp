@@ -36,8 +36,10 @@ void ConfigChannel::handle_message(const VoterMessage& message, TimePoint now) {
 // too.
 const AcceptRequest* ConfigChannel::find_decided_request(const VoterMessage& message) const {
   const auto* request = std::get_if<AcceptRequest>(&message.body);
-  if (request != nullptr && request->value.primary.id != voter_.get_id()) {
-    return nullptr;  // Only a successor gains time.
+  // A successor gains time. One of two voters could not ask anybody else if the notice were lost.
+  if (request != nullptr && request->value.primary.id != voter_.get_id() &&
+      !(monitor_.get_peers().size() == 1 && request->value.has_member(voter_.get_id()))) {
+    return nullptr;
   }
   if (const auto* const status = std::get_if<VoterStatus>(&message.body);
       status != nullptr && status->accepted_request) {

@@ -6,10 +6,6 @@
 
 namespace tickwire {
 
-// True if faults took more replicas of `match` at once during `interval` than it tolerates.
-[[nodiscard]] bool has_lost_too_many_replicas(const RunState& state, const TrackedMatch& match,
-                                              const TimeInterval& interval);
-
 // Returns one message per check that failed.
 [[nodiscard]] std::vector<std::string> list_run_failures(const RunState& state);
 

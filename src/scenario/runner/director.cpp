@@ -1,5 +1,6 @@
 #include "scenario/runner/director.h"
 
+#include "scenario/check/fault_facts.h"
 #include "scenario/check/run_checks.h"
 #include "scenario/runner/fault_schedule.h"
 #include "tickwire/connection_status.h"
@@ -163,7 +164,8 @@ class Director::Implementation {
       ++state_.record.matches_refused["unavailable"];
       add_incident(Incident::Kind::kUnanswered, "was neither created nor refused");
     } else if (match.state == MatchState::kRunning) {
-      if (has_lost_too_many_replicas(state_, match, TimeInterval::of_instant(state_.get_now()))) {
+      if (fault_facts::has_lost_too_many_replicas(state_, match,
+                                                  TimeInterval::of_instant(state_.get_now()))) {
         matches_.mark_aborted(match, "unreachable at the end of the run");
       } else if (match.end_request_time != kNever) {
         add_incident(Incident::Kind::kNotDrained, "did not end on request");
