@@ -32,6 +32,9 @@ class PeerDelay {
   void add_probe_timeout(Duration timeout, TimePoint now);
   // Halves the slowness score, so that the next handover needs new samples.
   void record_handover();
+  // A takeover has replaced one of this worker's primaries. The stalls that cause this are too
+  // rare for the probes, and the worker then looks idle, so load would move straight back.
+  void record_takeover(TimePoint now) { slow_time_ = now; }
   // Call about ten times a second.
   void update(TimePoint now);
 
@@ -53,7 +56,7 @@ class PeerDelay {
   // True once a probe has been slow, and two machines have answered since.
   [[nodiscard]] bool is_suspected() const;
   [[nodiscard]] bool is_slow() const;
-  // Stays true for a while after `is_slow`, so that a worker that has recovered by handing matches
+  // Stays true for a while after `is_slow` or a takeover, so that a worker that has recovered by handing matches
   // over does not accept the same load again.
   [[nodiscard]] bool was_slow_recently(TimePoint now) const;
   // True while more probes are needed to confirm or refute a suspicion of slowness.

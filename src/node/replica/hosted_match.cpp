@@ -126,6 +126,9 @@ void HostedMatch::close() {
   if (active == nullptr) {
     stage_.emplace<DiscardedStage>();
   } else if (replica_.get_role() == ReplicaRole::kDiscarded) {
+    if (active->get_pipeline().is_leading() && !replica_.get_config().has_member(id_)) {
+      worker_.peer_delay.record_takeover(worker_.get_now());
+    }
     runner_->get_backend_queue().cancel_requests();
     write_outbox_file(*active);
     stage_.emplace<DiscardedStage>();

@@ -46,6 +46,12 @@ TimePoint get_backup_time(const Scenario& scenario, TimePoint start_time) {
   return time;
 }
 
+// Reading the memory of all game processes blocks the director, which would prolong a stall.
+Duration get_sample_interval(const Scenario& scenario) {
+  const bool has_stalls = std::ranges::count(scenario.faults, FaultAction::kCpuSteal, &Fault::action) > 0;
+  return has_stalls ? from_seconds(scenario.duration_s) : 1s;
+}
+
 fs::path get_backup_directory(const LocalNode& node) {
   return node.data_directory.string() + ".backup";
 }
@@ -73,7 +79,7 @@ class ProcessHost final : public RealTimeHost {
                      cluster.get_api_client_options()),
         scenario_(scenario),
         cluster_(cluster),
-        meter_(cluster, get_measured_interval(scenario, start_time)),
+        meter_(cluster, get_measured_interval(scenario, start_time), get_sample_interval(scenario)),
         nodes_(cluster.get_nodes().size()),
         store_states_(scenario.cluster.store_member_count),
         backup_time_(get_backup_time(scenario, start_time)) {

@@ -2,9 +2,10 @@
 
 namespace tickwire {
 
-ServerMeter::ServerMeter(const LocalCluster& cluster, const TimeInterval& measured_interval)
+ServerMeter::ServerMeter(const LocalCluster& cluster, const TimeInterval& measured_interval, Duration sample_interval)
     : cluster_(cluster),
       measured_interval_(measured_interval),
+      sample_interval_(sample_interval),
       next_sample_time_(measured_interval.start) {}
 
 void ServerMeter::record_report(const WorkerReport& report) {
@@ -34,7 +35,7 @@ void ServerMeter::sample_usage(std::size_t match_count) {
   peak_match_count_ = std::max(peak_match_count_, match_count);
   next_sample_time_ = next_sample_time_ == measured_interval_.end
                           ? kNever
-                          : std::min(next_sample_time_ + 1s, measured_interval_.end);
+                          : std::min(next_sample_time_ + sample_interval_, measured_interval_.end);
 }
 
 ServerStatistics ServerMeter::finish() {

@@ -11,10 +11,10 @@ namespace tickwire {
 class ServerMeter {
  public:
   // `cluster` must outlive the meter.
-  ServerMeter(const LocalCluster& cluster, const TimeInterval& measured_interval);
+  ServerMeter(const LocalCluster& cluster, const TimeInterval& measured_interval, Duration sample_interval);
 
   void record_report(const WorkerReport& report);
-  // True once per second of the measured interval, and at both of its ends.
+  // True once per `sample_interval` of the measured interval, and at both of its ends.
   [[nodiscard]] bool is_sample_due(TimePoint now) const { return now >= next_sample_time_; }
   void sample_usage(std::size_t match_count);
   [[nodiscard]] ServerStatistics finish();
@@ -27,6 +27,7 @@ class ServerMeter {
 
   const LocalCluster& cluster_;
   TimeInterval measured_interval_;
+  Duration sample_interval_;
   TimePoint next_sample_time_;
   std::map<WorkerId, WorkerTotals> workers_;
   double match_tick_count_ = 0;
