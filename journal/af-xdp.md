@@ -115,3 +115,28 @@ path alone does not reach the target. A player also gets 85 datagrams a second f
 
 No real NIC, so neither zero-copy mode nor flow steering has run; the tests choose the queue on veth. All bots of a link share one IP address, so the
 route cache held one entry, where a full worker would have 768 and look each up every 2 s.
+
+## Debian 12's kernel, and the faults
+
+**The program did not load on Linux 6.1.197 with the four documented capabilities.** `AfXdpTest` found that under `qemu-system-x86_64`, with
+Debian's kernel and the host's root file system over 9p. It loaded with `CAP_PERFMON` added, which points at the verifier's rule against pointer comparisons.
+That capability also exposes kernel memory, so the program now reads the headers with `bpf_xdp_load_bytes`, which needs Linux 5.18. All 11
+tests then passed there. The cost of the helpers was not measured, and no scenario has run on that kernel.
+
+13 fault scenarios ran once with `--af-xdp`, three at a time and with half of the bots light (real, Linux 6.18). None had a violation, and ten held
+all bounds. The other three missed the same bound with `--veth`:
+
+| Scenario | Bound | AF_XDP | Sockets |
+| --- | --- | --- | --- |
+| `rolling_drain` | Gap at p99 | 61.6 ms | 70.0 ms |
+| `game_faults` | View lag at p99.9 | 109.3 ms | 108.0 ms |
+| `first_match` | The number of checked snapshots, which light bots lower | 166,160 | 166,270 |
+
+The zero-copy assumptions were compared with `Documentation/networking/af_xdp.rst` of Linux 6.1. None of this has run on a NIC.
+
+| Assumption | Finding |
+| --- | --- |
+| `recvfrom` wakes a driver that has run out of frames | The document names only `poll`, which the channel now calls |
+| Other traffic is not affected | Such a driver receives nothing on that queue, so the manual now keeps other traffic off the workers' queues |
+| The kernel chooses zero-copy mode if it can | It falls back silently, so `XDP_OPTIONS` and `XDP_STATISTICS` are now metrics |
+| `sendto` is needed only if the ring asks for it; no frame is in two rings | As implemented |
