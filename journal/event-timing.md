@@ -58,3 +58,9 @@ alternating runs with seeds 21, 22 and 23, and the busy rows one run each at a l
 | Busy | After | 84.3 | 13.4 | **68.6** | 99.0 | 650 |
 
 So where saves take about 3 ms, the rule saves a fifth of the datagrams and misses the bound on event lag by 0.6 ms. It was not measured across machines.
+
+## Repeats with the chunk stream
+
+The chunk stream's snapshots are often just below one datagram, so the rule against splitting omitted many more repeats. It now applies only to
+highly loaded workers. Simulated `peak`: event lag fell from 70.3 to 64.4 ms at p99, and from 106.9 to 90.5 at p99.9. Datagrams rose from 79.8 to 81.7
+per second, and view lag at p99.9 from 98.1 to 98.4 ms.

@@ -46,3 +46,52 @@ The default is 100 ms, and `--failure-timeout-ms` changes it. Scheduling delay c
 failovers; packet loss did not. At 50 ms, a starved machine had 1.3 per match-minute, and the
 worst tick delay was twice as long. On idle cores 30 ms held, but 9 match-minutes without an event
 only bound the rate to about 0.3 per match-minute at 95% confidence, which says little about a fleet.
+
+## The adaptive timeout
+
+The sections above chose the failure timeout. It is now only the upper limit of the standbys' timeout for their primary.
+
+### Where the gap went
+
+Simulated, 48 matches on five nodes at about 70% load, with a paused node: the gap's median was 102 ms. The standbys' timeout
+was 100 ms of it. The vote, the seal and the ballot took 0.3 to 2 ms together, and the missed ticks and the first snapshots
+the rest. Clients already follow the first snapshot of a higher term, and the standbys already know their addresses and
+baselines. So neither the clients nor the first snapshots were changed. With 2 ms between nodes, the round trips add 12 to 15 ms.
+
+### Detectors
+
+Simulated, three seeds per cell. The matches have four players and a small world, and `extra_snapshot_cost_us` supplies the
+load. Cells are the gap's median in ms, in steps of a client's frame. In the first three columns one node is paused, and no
+detector caused more than 11 primary changes, where the node had 9 or 10 primaries. In the last two, 30 matches run while *all* nodes
+lose 5% of their time in stalls with a mean of 10 ms, so every takeover is useless.
+
+| Detector | 70% load | 1% loss, 2 ms | Saturated (50 snapshots/s) | All stall: primary changes | All stall: view lag p99.9 |
+| --- | --- | --- | --- | --- | --- |
+| Fixed 100 ms | 101-103 | 117 | 116-117 | 0 | 99, 103, 108 |
+| Fixed 40 ms | 50-51 | 65-66 | 50-51 | 37, 76, 63 | 96, 139, 273 |
+| Fixed 25 ms | 33-34 | 34-50 | 35-49 | 198, 248, 223 | 488, 450, 501 |
+| Adaptive from 25 ms | 33-34 | 49-50 | 34-35 | 80, 88, 86 | 99, 101, 105 |
+| **Adaptive from 40 ms** | 50-51 | 52-66 | 50-51 | 23, 36, 38 | 98, 105, 104 |
+
+The fixed rows keep the other rules of this section. A short fixed timeout lets takeovers cause each other. The adaptive one starts at the
+failure timeout for each new primary and decays over seconds, which gives the back-off without a timer of its own. The start and
+the term for lateness were not measured separately. A minimum of 25 ms would save another frame, but real workers had intervals of 25 to 35 ms
+between frames many times per run, and a task of 20 ms must not depose a primary. 35 ms failed that test.
+
+### What failed
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| Real: 20 to 38 primary changes where 8 to 10 were due. Each worker slept once for 35 to 60 ms, at about the same number of matches. | The descriptors of the game processes made the kernel double the descriptor table, which waits for an RCU grace period. The first guesses were the huge-page collapser and the meter's reads of `smaps_rollup`; disabling them changed nothing. A profile showed an idle core. | The table is allocated at the start. |
+| A checkpoint or a page of events on a link of 0.5 to 5 Mbit/s caused a takeover. | The burst fills the queue at once, so no earlier message is late. | The primary announces a transfer first. |
+| With 60 ms between nodes, a needless takeover broke a request. | A takeover takes several round trips. | The round trip is added. The smoothed one included the encode, and cost 5 ms more than the minimum. |
+| Matches returned to a stalling machine, and were taken over again: 5 or 6 changes after the fault instead of 2 (simulated, 10 matches). | It looked idle. | It counts as slow after a takeover. |
+| Real `cpu_steal` had silences of over 100 ms. | The meter blocked the director between SIGSTOP and SIGCONT. | Only two samples in such runs. |
+
+Matches on state frames keep the whole timeout: their takeover calls `Game::restore`, whose duration is unknown, and a needless one could cost seconds.
+
+### Event lag at peak
+
+A highly loaded worker sends an event with the next tick, and spaces its fsyncs by 12 ms. Holding the tick's snapshots for the save, with
+fsyncs every 4 ms, lowered event lag at p99 from 84-87 to 74-75 ms (simulated). On real processes it fell from 92 to 82 ms, but the fsyncs cost 4% more CPU time,
+the snapshot rate fell from 58.0 to 55.6, and view lag at p99.9 rose from 106 to 112 ms (40 matches, one run each). View lag has priority, so this was not adopted.
