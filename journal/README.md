@@ -106,6 +106,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [From 12 to 50 machines](scale-runs.md)
 - [From 50 to 160 machines](largest-cluster.md)
 - [Machines that are slow but alive](slow-machines.md)
+- [Moving away from a slow machine](move-planner.md)
 - [Queues in a server's own network](machine-congestion.md)
 - [A node with other cluster keys](key-mismatch.md)
 - [A soak with match turnover and faults](soak.md)

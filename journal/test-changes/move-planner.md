@@ -6,6 +6,7 @@
 | `SlowPeersKnownIssueTest.PlayContinuesIfAPrimaryIsThrottledAfterItsStandbysWereSlow` | Now passing, in `SlowPeersTest` | Same limit and 40 seeds. The run without slow standbys only validated the expected failure, and is gone. |
 | `ThrottledPeerKnownIssueTest.HealthyPrimaryDoesNotHandOverToItsSlowStandby` | Now passing, in `ThrottledPeerTest` | Same trigger and assertions. |
 | `FullClusterKnownIssueTest.LargeMatchesKeepTheMinimumRateAfterTheLossOfAMachine` | Now passing, as `FullClusterOfLargeMatchesTest.KeepsTheMinimumRateAfterTheLossOfAMachine` | Same shape, limit and 30 seeds. |
+| `OverloadKnownIssueTest.FullClusterKeepsTheMinimumRateAfterAFault` | Other trigger; still expected to fail | `sweep_9082363` now fails with about one seed in 150, so the search took minutes and could find none. `sweep_3001762` adds a drain to the burst, and has the same symptom with many seeds. No test runs the old file. |
 | `DirectorTest.ThrottledOnlyStandbyExplainsALowRateButNoLateResumption` | Ported to `ThrottledOnlyStandbyThatCanBeReplacedExplainsNoFailure` | The low rate is no longer marked as a known issue, which is stricter. |
 | `QuickSweepTest` | Changed | It no longer rejects the mark for a throttled primary with lossy peers, because that mark is gone and such a seed now fails. |
 | `HandoverTest` (four tests), `ThrottledPrimaryTest.PrimaryThatClientsDoNotHearHandsOverToALeavingStandbyToo` | Ported | `set_probed_by_clients(true)` is now `set_probing_share(1)`. |

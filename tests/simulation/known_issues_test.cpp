@@ -141,10 +141,10 @@ TEST(StoreOutageTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage) {
   expect_no_failure(scenario, kLateResume);
 }
 
+// A node drains during a burst of creations. The burst alone (sweep_9082363) breaks the promise
+// with only about one seed in 150.
 TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterAFault) {
-  Scenario scenario = read_open_fault("sweep_9082363");
-  scenario.seed = 9082518;  // About one seed in 150 fails.
-  expect_known_scenario_failure(scenario, kLowRate);
+  expect_known_scenario_failure(read_open_fault("sweep_3001762"), kLowRate);
 }
 
 TEST(OverloadScenarioTest, FullClusterKeepsTheMinimumRateAfterADrain) {
