@@ -9,6 +9,9 @@
 #include "snapshot/kernels/bit_list-inl.h"
 
 HWY_BEFORE_NAMESPACE();
+#if HWY_ARCH_X86 && HWY_COMPILER_GCC_ACTUAL && HWY_TARGET <= HWY_AVX2
+#pragma GCC target("lzcnt")  // Highway requires it for these targets, but does not enable it.
+#endif
 namespace tickwire::HWY_NAMESPACE {
 namespace {
 
@@ -16,7 +19,7 @@ namespace {
 // a copy of the writer, which stays in registers.
 HWY_NOINLINE Indices append_subset(RangeWriter& output, SubsetModel& model, ConstMaskSpan set,
                                    const std::uint64_t* members, IndexBuffer& slots) {
-  const Indices listed = list_bits({members, set.size()}, slots.data());
+  const Indices listed = list_sparse_bits({members, set.size()}, slots.data());
   RangeWriter writer = output;
   write_subset(writer, model, set, members, listed);
   output = writer;

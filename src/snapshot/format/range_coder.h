@@ -17,8 +17,8 @@ struct Interval {
   std::uint64_t width = ~std::uint64_t{0};
 };
 
-// The coder's range is at least 2^56, so an interval of this width leaves it at least 64.
-inline constexpr std::uint64_t kMinIntervalWidth = 1 << 14;
+// The coder's range is at least 2^56, so an interval of this width leaves it at least 2.
+inline constexpr std::uint64_t kMinIntervalWidth = 1 << 9;
 // Probabilities of flags are in units of 2^-kProbabilityBits, and are neither 0 nor 1.
 inline constexpr unsigned kProbabilityBits = 12;
 
@@ -94,7 +94,10 @@ class RangeWriter {
  private:
   void add_to_low(std::uint64_t offset) {
     auto* byte = reinterpret_cast<std::uint8_t*>(position_) - 1;
-    const unsigned sum = *byte + (__builtin_add_overflow(low_, offset, &low_) ? 1U : 0U);
+    low_ += offset;
+    unsigned carry = low_ < offset ? 1 : 0;
+    asm("" : "+r"(carry));  // Prevents a branch, which would often be mispredicted.
+    const unsigned sum = *byte + carry;
     *byte = static_cast<std::uint8_t>(sum);
     if (sum > UINT8_MAX) [[unlikely]] {
       while (++*--byte == 0) {
