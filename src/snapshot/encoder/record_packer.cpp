@@ -1,6 +1,8 @@
 // The compiler vectorizes the loops over single rows.
 #include "snapshot/encoder/record_packer.h"
 
+#include "common/prefetch.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "snapshot/encoder/record_packer.cpp"
 #include <hwy/foreach_target.h>
@@ -207,6 +209,12 @@ class BatchPacker {
 
 void pack_batch(const RecordFormat& format, const RecordTable& table, const RecordRows& rows,
                 std::vector<Piece>& pieces) {
+  const CurveTable& curves = get_curves();
+  for (const ValueModel& model : table) {
+    for (const Leaf& leaf : std::span(model.leaves).first(model.threshold_count + 1U)) {
+      prefetch_bytes(&curves[leaf.distribution.curve], 1);
+    }
+  }
   BatchPacker packer(format, rows, pieces);
   for (std::size_t position = 0; position < format.values.size(); ++position) {
     const std::size_t index = format.get_coded_value(position);

@@ -12,6 +12,10 @@ namespace {
 
 HWY_INLINE void gather_rows(const std::int32_t* column, Indices slots,
                             std::int32_t* HWY_RESTRICT rows) {
+  if (slots.back() + 1U == slots.front() + slots.size()) {
+    std::copy_n(column + slots.front(), slots.size(), rows);
+    return;
+  }
   HWY_UNROLL(4)
   for (std::size_t row = 0; row < slots.size(); ++row) {
     std::int32_t value = column[slots[row]];
@@ -22,22 +26,24 @@ HWY_INLINE void gather_rows(const std::int32_t* column, Indices slots,
 
 }  // namespace
 
-// The compiler vectorizes the loops over rows.
 void load_updates(const RecordFormat& format, const std::int32_t* words,
                   const std::int32_t* changes, Word age, Indices slots, const RecordRows& rows) {
   const std::size_t row_count = slots.size();
+  // Vector loads would wait for scalar stores that have just been made.
+  for (std::size_t index = 0; index < format.column_count; ++index) {
+    const std::size_t first_word = format.values[index].column->first_word;
+    gather_rows(words + first_word, slots, rows.get_predictions(index));
+    gather_rows(changes + first_word, slots, rows.get_residuals(index));
+  }
   for (std::size_t index = 0; index < format.column_count; ++index) {
     const ValueFormat& value = format.values[index];
     const ColumnPlan& column = *value.column;
     const Motion motion = column.motion;
     const Word mask = value.mask;
-    gather_rows(words + column.first_word, slots, rows.get_predictions(index));
-    gather_rows(changes + column.first_word, slots, rows.get_residuals(index));
-    auto* HWY_RESTRICT predictions = reinterpret_cast<Word*>(rows.get_predictions(index));
-    auto* HWY_RESTRICT residuals = reinterpret_cast<Word*>(rows.get_residuals(index));
     // The window predicts no change for a motion that is not linear.
     const Word velocity_change = motion.is_linear ? 0 : motion.acceleration * age;
     if (!motion.is_linear && column.role == ColumnRole::kPosition) {
+      auto* HWY_RESTRICT residuals = reinterpret_cast<Word*>(rows.get_residuals(index));
       const auto* velocities = reinterpret_cast<Word*>(rows.get_predictions(value.velocity_index));
       const Word velocity_mask = format.values[value.velocity_index].mask;
       for (std::size_t row = 0; row < row_count; ++row) {
@@ -46,9 +52,14 @@ void load_updates(const RecordFormat& format, const std::int32_t* words,
       }
     }
     const Word offset = column.role == ColumnRole::kVelocity ? velocity_change : 0;
-    for (std::size_t row = 0; row < row_count; ++row) {
-      residuals[row] = static_cast<Word>(extend_sign(residuals[row] - offset, mask));
-      predictions[row] = (predictions[row] - residuals[row]) & mask;
+    const int unused_bits = std::countl_zero(mask);
+    for (std::size_t row = 0; row < row_count; row += hn::Lanes(UnsignedTag())) {
+      std::int32_t* const residual = rows.get_residuals(index) + row;
+      std::int32_t* const prediction = rows.get_predictions(index) + row;
+      const UnsignedVector differences =
+          extend_lane_signs(load_words(residual) - broadcast(offset), unused_bits);
+      store_words(differences, residual);
+      store_words((load_words(prediction) - differences) & broadcast(mask), prediction);
     }
   }
 }

@@ -180,6 +180,8 @@ void SharedRecords::encode_batch(const TypePlan& type, RecordClass record_class,
   const World& world = history_->get_newest_world();
   const RecordFormat& format = formats_->get_format(type, record_class);
   RecordSet& set = sets_[locate_set(record_class, age)];
+  const std::size_t table_index = locate_table(type, record_class, age);
+  prefetch_elements(tables_->get_table(table_index));
   RecordRows rows;
   std::array<std::uint16_t, kMaxBatchRowCount> changed_slots;
   if (record_class == RecordClass::kAbsolute) {
@@ -208,9 +210,7 @@ void SharedRecords::encode_batch(const TypePlan& type, RecordClass record_class,
   for (const std::size_t slot : slots) {
     first_pieces[slot] = piece++;
   }
-  pack_records(format,
-               tables_->prepare_table(locate_table(type, record_class, age), rows, slots.data()),
-               rows, pieces_);
+  pack_records(format, tables_->prepare_table(table_index, rows, slots.data()), rows, pieces_);
 }
 
 }  // namespace tickwire

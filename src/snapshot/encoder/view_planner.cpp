@@ -190,23 +190,28 @@ void ViewPlanner::find_recent_additions(ClientView& view, ViewLists& lists) cons
   const Tick tick = history_.get_newest_world().get_tick();
   const std::span boundaries = view.stream->find_boundaries(tick - view.age);
   std::ranges::copy(view.stream_chunk.kept, view.kept.begin());
-  std::size_t count = view.recent_additions.first = lists.recent_additions.size();
-  lists.recent_additions.resize(
-      count + view.stream->get_additions(boundaries.front(), boundaries.back()).size());
-  RecentAddition* const output = lists.recent_additions.data();
+  const Indices additions = view.stream->get_additions(boundaries.front());
+  std::vector<RecentAddition>& output = lists.recent_additions;
+  const std::size_t first = output.size();
   std::uint64_t* const kept = view.kept.data();
   const std::uint64_t* const direct_objects = division_.direct_objects.data();
-  for (std::size_t position = boundaries.size() - 1; position > 0; --position) {
-    const auto age = static_cast<std::uint16_t>(tick - boundaries[position].tick);
-    for (const std::uint16_t index :
-         view.stream->get_additions(boundaries[position - 1], boundaries[position])) {
-      const std::uint64_t bit = kept[index / 64] & std::uint64_t{1} << (index % 64);
-      output[count] = {index, age};
-      count += (bit & direct_objects[index / 64]) != 0 ? 1 : 0;
-      kept[index / 64] ^= bit;
+  auto boundary = boundaries.rbegin();
+  // One loop over all chunks has fewer unpredictable branches. The newest addition counts.
+  for (std::size_t position = additions.size(); position-- > 0;) {
+    const std::uint16_t index = additions[position];
+    const std::uint64_t bit = kept[index / 64] & std::uint64_t{1} << (index % 64);
+    kept[index / 64] ^= bit;
+    if ((bit & direct_objects[index / 64]) != 0) [[unlikely]] {
+      while (boundary[1].addition_end - boundaries.front().addition_end > position) {
+        ++boundary;
+      }
+      output.push_back({index, static_cast<std::uint16_t>(tick - boundary->tick)});
     }
   }
-  lists.recent_additions.resize(view.recent_additions.end = count);
+  std::ranges::sort(std::span(output).subspan(first), {}, [](RecentAddition addition) {
+    return std::pair(addition.age, addition.index);
+  });
+  view.recent_additions = {first, output.size()};
 }
 
 }  // namespace tickwire

@@ -20,11 +20,14 @@ void ViewerStream::discard_before(Tick tick) {
   }
   const auto first = std::find_if(boundaries_.begin(), boundaries_.end() - 1,
                                   [&](const Boundary& boundary) { return boundary.tick >= tick; });
-  const Boundary& oldest = boundaries_.front();
-  bytes_.erase(bytes_.begin(), bytes_.begin() + (first->byte_end - oldest.byte_end));
-  additions_.erase(additions_.begin(),
-                   additions_.begin() + (first->addition_end - oldest.addition_end));
   boundaries_.erase(boundaries_.begin(), first);
+  // The lists are read from their ends, so what is obsolete can stay until it is the larger part.
+  const auto byte_count = std::ssize(get_bytes_after(boundaries_.front()));
+  if (std::ssize(bytes_) > 2 * byte_count) {
+    bytes_.erase(bytes_.begin(), bytes_.end() - byte_count);
+    additions_.erase(additions_.begin(),
+                     additions_.end() - std::ssize(get_additions(boundaries_.front())));
+  }
 }
 
 void ViewerStream::clear() {
@@ -50,7 +53,9 @@ void ViewerStream::append_chunk(Tick tick, ByteSpan chunk, Indices additions) {
 }
 
 void ViewerStream::prefetch_for_write() const {
-  prefetch_elements(bytes_);
+  if (!boundaries_.empty()) {
+    prefetch_elements(get_bytes_after(boundaries_.front()));
+  }
   prefetch_end(bytes_);
   prefetch_elements(context.model.types);
   prefetch_elements(context.table_versions);
@@ -61,7 +66,8 @@ void ViewerStream::prefetch_for_plan() const {
   prefetch_elements(visible);
   prefetch_elements(context.model.updated);
   prefetch_elements(boundaries_);
-  prefetch_elements(additions_);
+  constexpr std::size_t kUsualAdditionCount = 96;
+  prefetch_elements(std::span(additions_).last(std::min(additions_.size(), kUsualAdditionCount)));
 }
 
 }  // namespace tickwire

@@ -39,11 +39,9 @@ class ViewerStream {
   [[nodiscard]] ByteSpan get_bytes_after(const Boundary& boundary) const {
     return std::span(bytes_).last(boundaries_.back().byte_end - boundary.byte_end);
   }
-  // Returns the indices of the objects that the chunk between two boundaries added.
-  [[nodiscard]] Indices get_additions(const Boundary& previous, const Boundary& boundary) const {
-    return std::span(additions_)
-        .last(boundaries_.back().addition_end - previous.addition_end)
-        .first(boundary.addition_end - previous.addition_end);
+  // Returns the indices of the objects that the chunks after `boundary` added.
+  [[nodiscard]] Indices get_additions(const Boundary& boundary) const {
+    return std::span(additions_).last(boundaries_.back().addition_end - boundary.addition_end);
   }
 
   // Removes the boundaries before `tick`, apart from the newest.

@@ -50,31 +50,34 @@ class RangeWriter {
   explicit RangeWriter(std::byte* output) : begin_(output), position_(output) {}
 
   // Requires `interval.width >= kMinIntervalWidth`.
-  void write_interval(Interval interval) {
+  [[gnu::always_inline]] void write_interval(Interval interval) {
     narrow_range(multiply_high(range_, interval.low), multiply_high(range_, interval.width));
   }
 
   // Writes the symbol that has `[first, first + count)` of `2^bit_count` units, up to 2^32.
-  void write_units(std::uint64_t first, std::uint64_t count, unsigned bit_count) {
+  [[gnu::always_inline]] void write_units(std::uint64_t first, std::uint64_t count,
+                                          unsigned bit_count) {
     const std::uint64_t unit = range_ >> bit_count;
     narrow_range(unit * first, unit * count);
   }
 
-  void write_bits(std::uint32_t value, unsigned bit_count) { write_units(value, 1, bit_count); }
+  [[gnu::always_inline]] void write_bits(std::uint32_t value, unsigned bit_count) {
+    write_units(value, 1, bit_count);
+  }
 
   // `probability` is that of true. False comes first, so a few false flags alone take no byte.
-  void write_flag(bool value, std::uint32_t probability) {
+  [[gnu::always_inline]] void write_flag(bool value, std::uint32_t probability) {
     const std::uint32_t false_units = make_probability(1) - probability;
     write_units(false_units & (0U - value), value ? probability : false_units, kProbabilityBits);
   }
 
-  void write_flag(bool value, FlagModel& model) {
+  [[gnu::always_inline]] void write_flag(bool value, FlagModel& model) {
     write_flag(value, model.probability);
     model.record_value(value);
   }
 
   // An exponential-Golomb code.
-  void write_number(std::uint32_t value) {
+  [[gnu::always_inline]] void write_number(std::uint32_t value) {
     const std::uint64_t biased = std::uint64_t{value} + 1;
     const auto suffix_bits = static_cast<unsigned>(std::bit_width(biased >> 1));
     // The prefix is a run of zeros and a one. The longest has no one.
@@ -92,7 +95,7 @@ class RangeWriter {
   }
 
  private:
-  void add_to_low(std::uint64_t offset) {
+  [[gnu::always_inline]] void add_to_low(std::uint64_t offset) {
     auto* byte = reinterpret_cast<std::uint8_t*>(position_) - 1;
     low_ += offset;
     unsigned carry = low_ < offset ? 1 : 0;
@@ -105,7 +108,7 @@ class RangeWriter {
     }
   }
 
-  void narrow_range(std::uint64_t offset, std::uint64_t range) {
+  [[gnu::always_inline]] void narrow_range(std::uint64_t offset, std::uint64_t range) {
     add_to_low(offset);
     const std::uint64_t bytes = __builtin_bswap64(low_);
     std::memcpy(position_, &bytes, sizeof bytes);
