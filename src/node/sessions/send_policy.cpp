@@ -17,6 +17,9 @@ constexpr Duration kMinRateInterval = Duration(1s) / kMinSnapshotRate;
 constexpr Duration kStaleBaselineMargin = 400ms;
 // What jitter and the waits for the next input and tick usually add to the age of a baseline.
 constexpr Duration kAcknowledgementDelay = 50ms;
+// If the acknowledgement is this late, a chain has probably broken. Its bytes are then better left
+// to the next delta against the acknowledged view.
+constexpr Duration kMaxChainedOverdueTime = 130ms;
 // A link on which one recovery snapshot takes longer is reported as too slow.
 constexpr Duration kMaxRecoveryDuration = 250ms;
 // A failed recovery costs far more than a lost delta, and may precede any measurement of loss.
@@ -234,17 +237,20 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
     limited_tick_ = tick;
   }
   if (!is_due || has_queue || deficit_ > 0 || is_early) {
-    const bool is_chain_due = is_due && can_chain && chain_interval != 0 &&
+    const bool is_too_slow = !can_carry_min_rate(link, false);
+    const bool is_chain_doubtful =
+        !is_too_slow && tick - baseline_.value_or(0) >
+                            context_.count_ticks(link.round_trip_time + kMaxChainedOverdueTime);
+    const bool is_chain_due = is_due && can_chain && !is_chain_doubtful && chain_interval != 0 &&
                               tick - in_flight.back().tick >= chain_interval && !has_queue &&
                               deficit_ <= get_max_deficit();
-    // A chained snapshot is small, but sending it first flushes the unsent shards of a recovery
-    // snapshot.
-    const bool is_expensive =
-        can_chain ? link.has_unsent_shards && is_recovery_slow(link.long_term_rate) : is_recovery;
+    // A chained snapshot is small, but sending it first flushes the unsent shards of a large one,
+    // which may overflow the link's queue.
+    const bool is_expensive = can_chain ? link.has_unsent_shards : is_recovery;
     snapshot.is_required = !is_chain_due && is_below_min_rate(link, is_expensive);
     if (!is_chain_due && !snapshot.is_required) {
-      plan.extends_stream =
-          snapshot.baseline && !context_.is_shedding() && !context_.gateway.is_highly_loaded;
+      plan.extends_stream = is_too_slow && snapshot.baseline && !context_.is_shedding() &&
+                            !context_.gateway.is_highly_loaded;
       if (plan.extends_stream) {
         limited_tick_ = tick;
       }
