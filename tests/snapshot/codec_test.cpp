@@ -284,6 +284,29 @@ TEST_F(CodecTest, ObjectStillLeavesWhenTheBaselineReturnsToTheAcknowledgedView) 
   EXPECT_THAT(deliver(0), ElementsAre(ViewChange{visitor, ChangeKind::kLeft}));
 }
 
+TEST(CodecStreamLimitTest, ObjectStillLeavesWhenTheStreamIsGivenUp) {
+  Connection connection;
+  World& world = connection.world;
+  std::vector<ObjectId> visitors;
+  while (visitors.size() < 80) {
+    visitors.push_back(connection.spawn_unit(world, 2 * kRadius));
+  }
+  connection.deliver(std::nullopt);
+  // Half of the visitors enter in each tick, and the others leave. No view is acknowledged.
+  Random random(1);
+  for (std::size_t tick = 1; tick < 120; ++tick) {
+    for (std::size_t index = 0; index < visitors.size(); ++index) {
+      world.set(visitors[index], connection.x,
+                (index + tick) % 2 == 0 ? random.draw_int(-500, 500) : 2 * kRadius);
+      world.set(visitors[index], connection.y, random.draw_int(-500, 500));
+      world.set(visitors[index], connection.yaw, random.draw_int(0, 0xffff));
+    }
+    const std::vector<ViewChange> changes = connection.deliver(0);
+    ASSERT_EQ(std::ranges::count(changes, ChangeKind::kLeft, &ViewChange::kind), tick == 1 ? 0 : 40)
+        << tick;
+  }
+}
+
 TEST_F(CodecTest, SnapshotAfterMoreLossesThanItsDepthIsCompletedByTheNextOnes) {
   Random random(1);
   const auto encode_change = [&](Tick baseline) {

@@ -88,19 +88,23 @@ void ViewPlanner::plan_view(ClientView& view, const SnapshotRequest& request, Ch
     }
     return;
   }
-  trim_stream(view, request);
+  trim_stream(view, request, window);
   plan_stream_chunk(view, window, lists);
   view.is_standalone = !request.baseline || view.stream_chunk.age == 0 ||
                        view.stream->find_boundaries(*request.baseline).empty();
   if (view.is_standalone) {
     plan_standalone_chunk(view, window, lists);
   } else {
-    view.stream->seen.clear();
+    // After a chained payload, the baseline may return to a view that the stream lacks.
+    if (!request.acknowledged || !view.stream->find_boundaries(*request.acknowledged).empty()) {
+      view.stream->seen.clear();
+    }
     find_recent_additions(view, lists);
   }
 }
 
-void ViewPlanner::trim_stream(const ClientView& view, const SnapshotRequest& request) const {
+void ViewPlanner::trim_stream(const ClientView& view, const SnapshotRequest& request,
+                              ChangeWindow& window) const {
   const Tick tick = history_.get_newest_world().get_tick();
   ViewerStream& stream = *view.stream;
   const Tick oldest_tick = tick - std::min(tick, kMaxBaselineAge);
@@ -119,7 +123,13 @@ void ViewPlanner::trim_stream(const ClientView& view, const SnapshotRequest& req
   if (request.baseline && is_too_long() && !stream.find_boundaries(*request.baseline).empty()) {
     stream.discard_before(*request.baseline);
   }
-  if (!history_.has_baseline(stream.get_boundaries().back().tick) || is_too_long()) {
+  const Tick newest_tick = stream.get_boundaries().back().tick;
+  if (!history_.has_baseline(newest_tick)) {
+    stream.seen.clear();
+    stream.clear();
+  } else if (is_too_long()) {
+    window.scan_ticks(tick - newest_tick);
+    stream.record_seen_objects(window.get_replaced(tick - newest_tick));
     stream.clear();
   }
 }
@@ -135,6 +145,7 @@ void ViewPlanner::plan_stream_chunk(ClientView& view, ChangeWindow& window,
   }
   chunk.horizon = history_.get_newest_world().get_tick() - boundaries.front().tick;
   window.scan_ticks(chunk.horizon);
+  view.stream->remove_seen_objects(window.get_replaced(chunk.age));
   chunk.restarts =
       boundaries.back().is_standalone || view.stream->format_version != division_.version;
   if (!chunk.restarts && chunk.age == 1) {
@@ -159,13 +170,8 @@ void ViewPlanner::plan_standalone_chunk(ClientView& view, ChangeWindow& window, 
   ChunkPlan& chunk = view.standalone_chunk;
   chunk.age = chunk.horizon = view.age;
   chunk.kept = view.kept;
-  ViewerStream& stream = *view.stream;
   if (view.stream_chunk.age != 0) {
-    const ConstMaskSpan replaced = window.get_replaced(view.stream_chunk.age);
-    stream.seen.resize(replaced.size());
-    for (std::size_t block = 0; block < replaced.size(); ++block) {
-      stream.seen[block] = (stream.seen[block] | stream.visible[block]) & ~replaced[block];
-    }
+    view.stream->record_seen_objects(window.get_replaced(view.stream_chunk.age));
   }
   if (view.age == 0) {
     std::ranges::fill(chunk.previous, 0);

@@ -35,7 +35,8 @@ class ViewPlanner {
                  ViewLists& lists);
 
  private:
-  void trim_stream(const ClientView& view, const SnapshotRequest& request) const;
+  void trim_stream(const ClientView& view, const SnapshotRequest& request,
+                   ChangeWindow& window) const;
   void plan_stream_chunk(ClientView& view, ChangeWindow& window, ViewLists& lists) const;
   void plan_standalone_chunk(ClientView& view, ChangeWindow& window, ViewLists& lists);
   void find_recent_additions(ClientView& view, ViewLists& lists) const;

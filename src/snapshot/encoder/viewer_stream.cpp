@@ -30,8 +30,22 @@ void ViewerStream::discard_before(Tick tick) {
   }
 }
 
+void ViewerStream::record_seen_objects(ConstMaskSpan replaced) {
+  seen.resize(visible.size());
+  std::ranges::transform(seen, visible, seen.begin(), std::bit_or());
+  for (const Departure departure : departures) {
+    set_bit(seen, departure.index);
+  }
+  remove_seen_objects(replaced);
+}
+
+void ViewerStream::remove_seen_objects(ConstMaskSpan replaced) {
+  for (std::size_t block = 0; block < seen.size(); ++block) {
+    seen[block] &= ~replaced[block];
+  }
+}
+
 void ViewerStream::clear() {
-  seen.clear();
   departures.clear();
   boundaries_.clear();
   bytes_.clear();

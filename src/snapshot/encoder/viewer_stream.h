@@ -46,6 +46,11 @@ class ViewerStream {
 
   // Removes the boundaries before `tick`, apart from the newest.
   void discard_before(Tick tick);
+  // Adds the objects of the views at all boundaries to `seen`. `replaced` has the indices with a
+  // spawn or despawn since the newest boundary.
+  void record_seen_objects(ConstMaskSpan replaced);
+  void remove_seen_objects(ConstMaskSpan replaced);
+  // Removes all boundaries.
   void clear();
   // `chunk` and `additions` are ignored if there is no boundary yet.
   void append_chunk(Tick tick, ByteSpan chunk, Indices additions);
@@ -55,7 +60,7 @@ class ViewerStream {
   void prefetch_for_write() const;
 
   std::vector<std::uint64_t> visible;  // The objects of the view at the newest boundary.
-  // While the payloads are standalone: the live objects that were in any of their views.
+  // While payloads may be standalone: the live objects of any view that the client may have.
   std::vector<std::uint64_t> seen;
   std::uint32_t format_version = 0;  // At the last restart.
   ChunkContext context;
