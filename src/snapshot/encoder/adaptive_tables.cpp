@@ -4,13 +4,13 @@ namespace tickwire {
 namespace {
 
 // These bound the time that fitting adds to a tick.
-constexpr std::int64_t kRoughFitRowsPerTick = 256;
+constexpr std::int64_t kRoughFitRowsPerTick = 1024;
 constexpr std::int64_t kMinFittedRowsPerTick = 192;
 constexpr Tick kMaxBudgetTickCount = 8;  // Ticks without a snapshot leave their budget to the next.
 constexpr std::int64_t kEncodedRowsPerFittedRow = 16;
 // A sample spans several ticks, because the records of one are correlated.
 constexpr std::size_t kMaxRowsPerBatch = 48;
-constexpr std::size_t kMaxEarlyRowsPerBatch = 160;  // For the rough fit.
+constexpr std::size_t kMaxEarlyRowsPerBatch = 64;  // For the rough fit, which tries no features.
 constexpr std::size_t kMaxSampleWordCount = 16 * kMaxSampleRowCount;
 constexpr std::uint32_t kMinTargetRowCount = 32;
 constexpr std::uint32_t kSampleGrowthFactor = 7;
@@ -47,8 +47,10 @@ void AdaptiveTables::start_tick(Tick tick) {
     return;
   }
   rough_fit_budget_ = kRoughFitRowsPerTick;
-  row_budget_ = std::min(row_budget_, std::int64_t{0}) + kMinFittedRowsPerTick * static_cast<std::int64_t>(std::min(elapsed, kMaxBudgetTickCount)) +
-                std::exchange(encoded_row_count_, 0) / kEncodedRowsPerFittedRow;
+  row_budget_ =
+      std::min(row_budget_, std::int64_t{0}) +
+      kMinFittedRowsPerTick * static_cast<std::int64_t>(std::min(elapsed, kMaxBudgetTickCount)) +
+      std::exchange(encoded_row_count_, 0) / kEncodedRowsPerFittedRow;
   while (row_budget_ > 0 && !queue_.empty()) {
     fit_next_value();
   }
@@ -109,9 +111,9 @@ void AdaptiveTables::add_rows(std::size_t index, const RecordRows& rows,
   // A chained record of a greater age stands for that many ticks.
   const std::size_t tick_count =
       get_table_class(index) == RecordClass::kChained ? static_cast<Word>(*rows.get_ages()) : 1;
-  const std::size_t count =
-      std::min({rows.row_count, entry.table.empty() ? kMaxEarlyRowsPerBatch : kMaxRowsPerBatch * tick_count,
-                max_count - entry.row_count});
+  const std::size_t count = std::min(
+      {rows.row_count, entry.table.empty() ? kMaxEarlyRowsPerBatch : kMaxRowsPerBatch * tick_count,
+       max_count - entry.row_count});
   for (std::size_t step = 0; step < count; ++step, ++entry.row_count) {
     const std::size_t row = (step * rows.row_count / count + *tick_) % rows.row_count;
     for (std::size_t array = 0; array + 1 < word_count; ++array) {
