@@ -244,9 +244,10 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
     const bool is_chain_due = is_due && can_chain && !is_chain_doubtful && chain_interval != 0 &&
                               tick - in_flight.back().tick >= chain_interval && !has_queue &&
                               deficit_ <= get_max_deficit();
-    // A chained snapshot is small, but sending it first flushes the unsent shards of a large one,
-    // which may overflow the link's queue.
-    const bool is_expensive = can_chain ? link.has_unsent_shards : is_recovery;
+    // A chained snapshot is small, but sending it first flushes the unsent shards of a recovery
+    // snapshot.
+    const bool is_expensive =
+        can_chain ? link.has_unsent_shards && is_recovery_slow(link.long_term_rate) : is_recovery;
     snapshot.is_required = !is_chain_due && is_below_min_rate(link, is_expensive);
     if (!is_chain_due && !snapshot.is_required) {
       plan.extends_stream = is_too_slow && snapshot.baseline && !context_.is_shedding() &&
