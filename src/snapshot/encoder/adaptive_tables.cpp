@@ -8,6 +8,9 @@ constexpr std::int64_t kRoughFitRowsPerTick = 1024;
 constexpr std::int64_t kMinFittedRowsPerTick = 192;
 constexpr Tick kMaxBudgetTickCount = 8;  // Ticks without a snapshot leave their budget to the next.
 constexpr std::int64_t kEncodedRowsPerFittedRow = 16;
+// A record of a chunk is in several snapshots of most clients, and a direct one in one snapshot of
+// the few clients with its age.
+constexpr std::size_t kChunkRowWeight = 64;
 // A sample spans several ticks, because the records of one are correlated.
 constexpr std::size_t kMaxRowsPerBatch = 48;
 constexpr std::size_t kMaxEarlyRowsPerBatch = 64;  // For the rough fit, which tries no features.
@@ -60,7 +63,8 @@ const RecordTable& AdaptiveTables::prepare_table(std::size_t index, const Record
                                                  const std::uint16_t* slots) {
   Entry& entry = entries_[index];
   encoded_row_count_ += static_cast<std::int64_t>(rows.row_count);
-  entry.waiting_row_count += entry.is_queued ? rows.row_count : 0;
+  const std::size_t weight = get_table_class(index) == RecordClass::kDirect ? 1 : kChunkRowWeight;
+  entry.waiting_row_count += entry.is_queued ? weight * rows.row_count : 0;
   if (entry.is_queued || get_format(index).values.empty() || *tick_ < entry.sampling_tick) {
     return entry.table;
   }
