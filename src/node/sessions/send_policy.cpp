@@ -250,8 +250,8 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
         can_chain ? link.has_unsent_shards && is_recovery_slow(link.long_term_rate) : is_recovery;
     snapshot.is_required = !is_chain_due && is_below_min_rate(link, is_expensive);
     if (!is_chain_due && !snapshot.is_required) {
-      plan.extends_stream = is_too_slow && snapshot.baseline && !context_.is_shedding() &&
-                            !context_.gateway.is_highly_loaded;
+      plan.extends_stream =
+          snapshot.baseline && !context_.is_shedding() && !context_.gateway.is_highly_loaded;
       if (plan.extends_stream) {
         limited_tick_ = tick;
       }
