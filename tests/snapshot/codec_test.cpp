@@ -307,6 +307,35 @@ TEST(CodecStreamLimitTest, ObjectStillLeavesWhenTheStreamIsGivenUp) {
   }
 }
 
+TEST_F(CodecTest, NewEncoderStartsWithThePreviousDivision) {
+  std::vector<ObjectId> units;
+  while (units.size() < 80) {
+    units.push_back(spawn_unit(world, 1));
+  }
+  Random random(1);
+  deliver(std::nullopt);
+  for (Tick tick = 1; tick < 20; ++tick) {
+    for (const ObjectId id : units) {
+      world.set(id, yaw, random.draw_int(0, 0xffff));
+    }
+    deliver(tick - 1);
+  }
+  ASSERT_THAT(encoder.get_division(), testing::Not(IsEmpty()));
+  const auto encode_delta = [&](ByteSpan division) {
+    Bytes payload;
+    SnapshotEncoder successor(history, division);
+    successor.encode(0, 19, payload);
+    EXPECT_EQ(std::ranges::equal(successor.get_division(), encoder.get_division()),
+              !division.empty());
+    return payload;
+  };
+  for (Tick tick = 20; tick < 23; ++tick) {
+    encode(19);  // Nothing changes, so these ticks suggest no direct column.
+  }
+  EXPECT_NE(encode_delta({}), encode_delta(encoder.get_division()));
+  EXPECT_TRUE(decoder.decode(22, 19, encode_delta(encoder.get_division())).is_ok());
+}
+
 TEST_F(CodecTest, SnapshotAfterMoreLossesThanItsDepthIsCompletedByTheNextOnes) {
   Random random(1);
   const auto encode_change = [&](Tick baseline) {

@@ -129,10 +129,10 @@ void MatchSessions::become_primary(Term term, TimePoint start_time, TimePoint no
   if (std::exchange(self.context.term, term) == 0) {
     self.table.start_leading(now);
     apply_session_hints(self.hints, self.table);
-    self.hints.clear();
     // The game may be a new instance.
     self.history.set_rule(self.context.match.get_relevance_rule());
-    self.updates.emplace(self.context, self.table, self.history);
+    self.updates.emplace(self.context, self.table, self.history, read_hinted_division(self.hints));
+    self.hints.clear();
     const Duration tick_period = get_tick_offset(1, self.context.tick_rate);
     self.context.rate_phase = static_cast<Tick>(start_time.time_since_epoch() / tick_period) +
                               self.context.gateway.next_rate_phase++;
@@ -215,7 +215,9 @@ void MatchSessions::record_saved_tick(Tick saved_tick) {
 }
 
 void MatchSessions::write_hints(Bytes& output) const {
-  write_session_hints(implementation_->context, implementation_->table, output);
+  const Implementation& self = *implementation_;
+  write_session_hints(self.context, self.table,
+                      self.updates ? self.updates->get_division() : ByteSpan(), output);
 }
 
 void MatchSessions::apply_hints(ByteSpan hints) {

@@ -32,14 +32,16 @@ void apply_slow_links(ByteReader& reader, const SessionTable& table, Tick tick) 
 
 }  // namespace
 
-// Writes the tick, the next event's sequence number, the slow links, and then each seat's baseline
-// and acknowledged event as distances from the first two. A baseline distance of 0 means no
-// baseline. The event distance and the index of the client's datagram size are packed into one
-// varint.
-void write_session_hints(const SessionContext& context, const SessionTable& table, Bytes& output) {
+// Writes the division, the tick, the next event's sequence number, the slow links, and then each
+// seat's baseline and acknowledged event as distances from the first two. A baseline distance of 0
+// means no baseline. The event distance and the index of the client's datagram size are packed into
+// one varint.
+void write_session_hints(const SessionContext& context, const SessionTable& table,
+                         ByteSpan division, Bytes& output) {
   const Tick tick = context.match.get_tick();
   const EventSequence next_event = context.event_log.get_next_sequence();
   ByteWriter writer(output);
+  writer.write_sized_bytes(division);
   write_values(writer, tick, next_event);
   write_slow_links(table, writer);
   for (const std::unique_ptr<Session>& session : table.get_sessions()) {
@@ -52,8 +54,11 @@ void write_session_hints(const SessionContext& context, const SessionTable& tabl
   }
 }
 
+ByteSpan read_hinted_division(ByteSpan hints) { return ByteReader(hints).read_sized_bytes(); }
+
 void apply_session_hints(ByteSpan hints, const SessionTable& table) {
   ByteReader reader(hints);
+  std::ignore = reader.read_sized_bytes();
   const Tick tick = reader.read_varint();
   const EventSequence next_event = reader.read_varint();
   apply_slow_links(reader, table, tick);

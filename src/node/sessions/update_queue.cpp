@@ -15,8 +15,8 @@ constexpr int kMinCoalescingRate = 30;
 }  // namespace
 
 UpdateQueue::UpdateQueue(const SessionContext& context, const SessionTable& table,
-                         TickHistory& history)
-    : context_(context), table_(table), history_(history), encoder_(history) {}
+                         TickHistory& history, ByteSpan division)
+    : context_(context), table_(table), history_(history), encoder_(history, division) {}
 
 Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
   TICKWIRE_RETURN_IF_ERROR(encoder_error_);

@@ -10,7 +10,8 @@ namespace tickwire {
 class UpdateQueue {
  public:
   // All arguments must outlive the queue.
-  UpdateQueue(const SessionContext& context, const SessionTable& table, TickHistory& history);
+  UpdateQueue(const SessionContext& context, const SessionTable& table, TickHistory& history,
+              ByteSpan division);
 
   // Queues the match's current tick, and returns the number of snapshots that it encoded.
   // Once the game's relevance rule has thrown, it queues nothing and returns that error.
@@ -18,6 +19,9 @@ class UpdateQueue {
   // Sends each client its newest replicated update, after the recent superseded snapshots that the
   // minimum rate needs. Returns false if no tick was waiting.
   bool release_ticks(TimePoint now);
+
+  // See SnapshotEncoder, also for the constructor's `division`.
+  [[nodiscard]] ByteSpan get_division() const { return encoder_.get_division(); }
 
  private:
   struct Entry {

@@ -32,6 +32,10 @@ std::size_t ColumnClassifier::locate_cost(const TypePlan& type, const ColumnPlan
              : column.number;
 }
 
+void ColumnClassifier::postpone_sampling() {
+  next_tick_ = history_.get_newest_world().get_tick() + 4 * kSampleInterval;
+}
+
 bool ColumnClassifier::sample_changes(const RecordFormats& formats, ChangeWindow& window,
                                       RowBuilder& builder) {
   const Tick tick = history_.get_newest_world().get_tick();

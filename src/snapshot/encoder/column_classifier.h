@@ -11,6 +11,8 @@ class ColumnClassifier {
   // `history` must outlive the classifier.
   explicit ColumnClassifier(const TickHistory& history);
 
+  // Skips the next two seconds or so.
+  void postpone_sampling();
   // Samples the newest ticks if that is due, and returns true if `select_direct_columns` should
   // then be called. Overwrites the arguments.
   bool sample_changes(const RecordFormats& formats, ChangeWindow& window, RowBuilder& builder);

@@ -96,14 +96,32 @@ Workspace& get_workspace() {
 }  // namespace
 
 struct SnapshotEncoder::State {
-  explicit State(const TickHistory& history)
+  State(const TickHistory& history, ByteSpan previous_division)
       : epoch(history.get_epoch()),
         division(history.get_plan()),
         classifier(history),
         tables(history.get_plan(), division.formats),
-        planner(history, division) {}
+        planner(history, division) {
+    if (previous_division.empty()) {
+      return;
+    }
+    classifier.postpone_sampling();
+    ByteReader reader(previous_division);
+    for (const TypePlan& type : history.get_plan().types) {
+      set_direct_columns(type, reader.read_varint());
+    }
+  }
 
-  void update_division(const TickHistory& history, Workspace& workspace) {
+  // Ignores `columns` if they are invalid for `type`.
+  void set_direct_columns(const TypePlan& type, ColumnSet columns) {
+    if (division.formats.set_direct_columns(type, columns)) {
+      std::ranges::fill(get_blocks(MaskSpan(division.direct_objects), type.range),
+                        columns != 0 ? ~std::uint64_t{0} : 0);
+    }
+  }
+
+  // Overwrites `description` if the division changes.
+  void update_division(const TickHistory& history, Workspace& workspace, Bytes& description) {
     if (!classifier.sample_changes(division.formats, workspace.window,
                                    workspace.records.get_builder())) {
       return;
@@ -114,11 +132,13 @@ struct SnapshotEncoder::State {
       if (selected == current) {
         continue;
       }
-      division.formats.set_direct_columns(type, selected);
-      std::ranges::fill(get_blocks(MaskSpan(division.direct_objects), type.range),
-                        selected != 0 ? ~std::uint64_t{0} : 0);
+      set_direct_columns(type, selected);
       ++division.version;
       tables.discard_update_tables(type);
+      description.clear();
+      for (const TypePlan& other : history.get_plan().types) {
+        ByteWriter(description).write_varint(division.formats.get_direct_columns(other));
+      }
       if ((current & ~selected) != 0) {
         division.demotion_ticks[type.id.index] = history.get_newest_world().get_tick();
       }
@@ -132,7 +152,8 @@ struct SnapshotEncoder::State {
   ViewPlanner planner;
 };
 
-SnapshotEncoder::SnapshotEncoder(const TickHistory& history) : history_(history) {}
+SnapshotEncoder::SnapshotEncoder(const TickHistory& history, ByteSpan division)
+    : history_(history), division_(division.begin(), division.end()) {}
 
 SnapshotEncoder::~SnapshotEncoder() = default;
 
@@ -145,7 +166,10 @@ void SnapshotEncoder::encode(std::span<SnapshotRequest> requests, Bytes& output)
   check(!history_.is_stepping(), "the world of the history is being changed");
   check(requests.size() <= plan.layout->viewer_capacity, "there are more requests than viewers");
   if (state_ == nullptr || state_->epoch != history_.get_epoch()) {
-    state_ = std::make_unique<State>(history_);
+    if (state_ != nullptr) {
+      division_.clear();
+    }
+    state_ = std::make_unique<State>(history_, division_);
   }
   const World& world = history_.get_newest_world();
   Workspace& workspace = get_workspace();
@@ -154,7 +178,7 @@ void SnapshotEncoder::encode(std::span<SnapshotRequest> requests, Bytes& output)
   ChangeWindow& window = workspace.window;
   SharedRecords& records = workspace.records;
 
-  state_->update_division(history_, workspace);
+  state_->update_division(history_, workspace, division_);
   state_->planner.select_objects(views, workspace.selector);
   state_->tables.start_tick(world.get_tick());
   window.start_tick(history_);

@@ -31,8 +31,9 @@ struct SnapshotRequest {
 // encoders of a thread share their working memory.
 class SnapshotEncoder {
  public:
-  // `history` must outlive the encoder.
-  explicit SnapshotEncoder(const TickHistory& history);
+  // `history` must outlive the encoder. `division` is empty, or `get_division()` of the previous
+  // primary: the ticks after a takeover are too unusual to choose the direct columns from.
+  explicit SnapshotEncoder(const TickHistory& history, ByteSpan division = {});
   SnapshotEncoder(const SnapshotEncoder&) = delete;
   SnapshotEncoder& operator=(const SnapshotEncoder&) = delete;
   ~SnapshotEncoder();
@@ -46,10 +47,14 @@ class SnapshotEncoder {
     encode({&request, 1}, output);
   }
 
+  // Describes which columns are direct. Empty until some are.
+  [[nodiscard]] ByteSpan get_division() const { return division_; }
+
  private:
   struct State;
 
   const TickHistory& history_;
+  Bytes division_;
   std::unique_ptr<State> state_;
 };
 
