@@ -17,9 +17,6 @@ constexpr Duration kMinRateInterval = Duration(1s) / kMinSnapshotRate;
 constexpr Duration kStaleBaselineMargin = 400ms;
 // What jitter and the waits for the next input and tick usually add to the age of a baseline.
 constexpr Duration kAcknowledgementDelay = 50ms;
-// If the acknowledgement is this late, a chain has probably broken. Its bytes are then better left
-// to the next delta against the acknowledged view.
-constexpr Duration kMaxChainedOverdueTime = 130ms;
 // A link on which one recovery snapshot takes longer is reported as too slow.
 constexpr Duration kMaxRecoveryDuration = 250ms;
 // A failed recovery costs far more than a lost delta, and may precede any measurement of loss.
@@ -237,11 +234,7 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
     limited_tick_ = tick;
   }
   if (!is_due || has_queue || deficit_ > 0 || is_early) {
-    const bool is_too_slow = !can_carry_min_rate(link, false);
-    const bool is_chain_doubtful =
-        !is_too_slow && tick - baseline_.value_or(0) >
-                            context_.count_ticks(link.round_trip_time + kMaxChainedOverdueTime);
-    const bool is_chain_due = is_due && can_chain && !is_chain_doubtful && chain_interval != 0 &&
+    const bool is_chain_due = is_due && can_chain && chain_interval != 0 &&
                               tick - in_flight.back().tick >= chain_interval && !has_queue &&
                               deficit_ <= get_max_deficit();
     // A chained snapshot is small, but sending it first flushes the unsent shards of a recovery
