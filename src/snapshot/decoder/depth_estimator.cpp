@@ -9,7 +9,7 @@ constexpr std::uint32_t kUpdateInterval = 16;
 constexpr float kDecayFactor = 1 - kUpdateInterval / 2048.0F;
 // The accepted rate of longer runs, per snapshot. It is scaled by the share of runs that end at
 // each step, because a delay moves a percentile further if the tail of the lag is flat.
-constexpr float kMaxOverrunRate = 0.00033F;
+constexpr float kMaxOverrunRate = 0.00025F;
 // A longer run is a blackout, after which the server repeats everything in any case.
 constexpr std::size_t kMaxRunLength = 16;
 // With less, the first burst on a clean link would take long to repair.
