@@ -92,7 +92,7 @@ check_mutant D2_seal_peer replication/standby.cpp $'if (query.is_seal) {\n    st
 check_mutant D2_longest_log replication/takeover.cpp 'peer_ ? peer_->log->last_position.tick : 0' 'Tick{0}'
 check_mutant D2_same_revision replication/role_machine.cpp ' && message.revision == state_.revision' ''
 check_mutant D2_min_tick replication/takeover.cpp '!state_.is_diverged && get_longest_tick() >= state_.config.min_tick' '!state_.is_diverged'
-check_mutant D3_stop_ticks replication/handover.cpp 'proposal->primary.id != state_.get_id() || awaits' 'awaits'
+check_mutant D3_stop_ticks replication/handover.cpp 'proposal->primary.id != state_.get_id()' 'false'
 check_mutant D4_all_acks replication/watermarks.cpp 'std::min(lowest_tick, highest_tick)' 'std::max(lowest_tick, highest_tick)'
 check_mutant D4_only_tolerance_2 replication/takeover.cpp '!state_.requires_all_standbys() || ' ''
 check_mutant O1_no_ballot $voter 'record_.revision || record_.config.is_final()) {' 'record_.revision) {'
