@@ -19,8 +19,8 @@
 #define CRASHES 0  // Only P1 and P7 can tell a crash from a voter that takes no more steps.
 #endif
 
-#define SPARE (1 + STANDBYS + WITNESSES)
-#define VOTER_COUNT (SPARE + 1)
+#define LEARNER (1 + STANDBYS + WITNESSES)
+#define VOTER_COUNT (LEARNER + 1)
 #include "voter_sets.pml"
 
 typedef Record {
@@ -57,7 +57,7 @@ byte crash_count;
 hidden byte loop_index, clean_voters, handled_slot;
 
 #define own voters[_pid]
-#define spare voters[SPARE]
+#define learner voters[LEARNER]
 #define current records[own.revision]
 #define PROPOSAL(revision, replica) proposals[(revision) * VOTER_COUNT + (replica)]
 #define VOTERS(record) (record.replicas | record.witnesses)
@@ -266,14 +266,14 @@ active [VOTER_COUNT] proctype run_voter() {
   do
   :: d_step { records[1].replicas == 0 ->
        records[1].replicas = BIT(1 + STANDBYS) - 1;
-       records[1].witnesses = BIT(SPARE) - BIT(1 + STANDBYS) }
-  // A takeover, a handover, and the replacement of the standbys by a spare.
+       records[1].witnesses = BIT(LEARNER) - BIT(1 + STANDBYS) }
+  // A takeover, a handover, and the replacement of the standbys by a learner.
   :: d_step { MAY_START && !HAS_PROPOSAL && current.primary != _pid ->
        propose(_pid, current.replicas & ~BIT(current.primary)) }
   :: d_step { MAY_START && !HAS_PROPOSAL && current.primary == _pid && COUNT(current.replicas) > 1 ->
        propose(GET_FIRST(current.replicas & ~BIT(_pid)), current.replicas) }
   :: d_step { MAY_START && !HAS_PROPOSAL && current.primary == _pid ->
-       propose(_pid, BIT(_pid) | BIT(SPARE)) }
+       propose(_pid, BIT(_pid) | BIT(LEARNER)) }
   // Rule P8.
   :: d_step { MAY_START && HAS_PROPOSAL && OWNS_ROUND_ZERO && own.promised_ballot == 0 ->
        add_request(0); start_accept_phase() }
@@ -288,14 +288,14 @@ active [VOTER_COUNT] proctype run_voter() {
               true -> start_accept_phase() }
   :: d_step { IS_LIVE && own.slot != NONE && requests[own.slot].value != NONE && HAS_QUORUM ->
        decide(requests[own.slot].value) }
-  // Rule P9 for a spare, which collects the voters' answers about one ballot.
-  :: d_step { IS_LIVE && own.accepted_ballot > 0 && spare.revision == own.revision &&
-              HAS(PROPOSAL(own.revision, own.accepted_value).replicas & ~VOTERS(current), SPARE) ->
-       spare.replied = (spare.value_ballot == own.accepted_ballot -> spare.replied : 0) | BIT(_pid);
-       spare.value_ballot = own.accepted_ballot;
-       spare.value = own.accepted_value }
-  :: d_step { _pid == SPARE && !HAS(VOTERS(current), SPARE) && own.replied != 0 &&
-              IS_QUORUM(current, (own.replied | BIT(own.value_ballot % 8 - 1)), SPARE) -> decide(own.value) }
+  // Rule P9 for a learner, which collects the voters' answers about one ballot.
+  :: d_step { IS_LIVE && own.accepted_ballot > 0 && learner.revision == own.revision &&
+              HAS(PROPOSAL(own.revision, own.accepted_value).replicas & ~VOTERS(current), LEARNER) ->
+       learner.replied = (learner.value_ballot == own.accepted_ballot -> learner.replied : 0) | BIT(_pid);
+       learner.value_ballot = own.accepted_ballot;
+       learner.value = own.accepted_value }
+  :: d_step { _pid == LEARNER && !HAS(VOTERS(current), LEARNER) && own.replied != 0 &&
+              IS_QUORUM(current, (own.replied | BIT(own.value_ballot % 8 - 1)), LEARNER) -> decide(own.value) }
   RECEIVE(0)
   RECEIVE(1)
 #if BALLOTS > 2
@@ -306,7 +306,7 @@ active [VOTER_COUNT] proctype run_voter() {
 #endif
   :: d_step { IS_LIVE && own.revision < DECISIONS && records[own.revision + 1].replicas != 0 ->
        adopt_record(own.revision + 1) }
-  :: d_step { IS_LIVE && crash_count < CRASHES && _pid != SPARE ->
+  :: d_step { IS_LIVE && crash_count < CRASHES && _pid != LEARNER ->
        crash_count++;
 #ifndef OMIT_P1_NEW_ID
        gone = gone | BIT(_pid);

@@ -17,8 +17,8 @@
 #define TOLERANCE 1  // The match's failure_tolerance.
 #endif
 
-#define SPARE (1 + STANDBYS)
-#define REPLICA_COUNT (SPARE + 1)
+#define LEARNER (1 + STANDBYS)
+#define REPLICA_COUNT (LEARNER + 1)
 #define MAX_TERM (DECISIONS + 1)
 #include "voter_sets.pml"
 
@@ -45,7 +45,7 @@ typedef Replica {
 Record records[DECISIONS + 2];
 Replica replicas[REPLICA_COUNT];
 byte newest_revision;
-byte seeder = NONE;  // The replica that may list the spare. REPLICA_COUNT once none may.
+byte seeder = NONE;  // The replica that may list the learner. REPLICA_COUNT once none may.
 byte started_terms;
 byte term_logs[MAX_TERM + 1];  // The log of each term's primary.
 byte acknowledgers[(MAX_TERM + 1) * 4];  // A set for each term and tick.
@@ -62,7 +62,7 @@ hidden byte loop_index, tick, previous_term, standbys_to_list;
 #define IS_STANDBY (IS_LIVE && HAS(current.standbys, _pid))
 #define IS_SEALED(replica) (replica.sealed_term >= current.term)
 #define MAY_PROPOSE (own.proposal.term == 0 && own.revision <= DECISIONS)
-#define HAS_SPARE (seeder == _pid)
+#define HAS_LEARNER (seeder == _pid)
 #define ACKNOWLEDGERS(t) acknowledgers[current.term * 4 + (t)]
 #define HAS_ACK(set, t) (ACKNOWLEDGERS(t) & (set))
 
@@ -158,7 +158,7 @@ inline adopt_record(new_revision) {
     check_released_ticks()
   :: else
   fi;
-  seeder = (seeder == _pid && (current.primary != _pid || HAS(MEMBERS(current), SPARE)) -> REPLICA_COUNT : seeder);
+  seeder = (seeder == _pid && (current.primary != _pid || HAS(MEMBERS(current), LEARNER)) -> REPLICA_COUNT : seeder);
   own.fetched_log = 0;
   clear_proposal()
 }
@@ -169,7 +169,7 @@ inline adopt_record(new_revision) {
   :: d_step { IS_PRIMARY && MAY_PROPOSE && (set) != 0 -> standbys_to_list = set; propose_standbys(1) }
 #define FIRST_STANDBY (current.standbys & -current.standbys)
 #define OTHER_STANDBY (current.standbys & ~FIRST_STANDBY)
-#define OWN_SPARE (HAS_SPARE << SPARE)
+#define OWN_LEARNER (HAS_LEARNER << LEARNER)
 #define HAND_OVER(set) \
   :: d_step { IS_PRIMARY && MAY_PROPOSE && (set) != 0 && (own.log == 0 || HAS_ACK(set, LENGTH(own.log))) -> \
        loop_index = GET_FIRST(set); standbys_to_list = current.standbys & ~(set) | BIT(_pid); \
@@ -180,15 +180,15 @@ active [REPLICA_COUNT] proctype run_replica() {
   :: d_step { newest_revision == 0 ->
        newest_revision = 1;
        records[1].term = 1;
-       records[1].standbys = BIT(SPARE) - 2;
+       records[1].standbys = BIT(LEARNER) - 2;
        started_terms = BIT(1);
-       for (loop_index : 0 .. SPARE - 1) { replicas[loop_index].revision = 1 }; skip }
+       for (loop_index : 0 .. LEARNER - 1) { replicas[loop_index].revision = 1 }; skip }
   :: d_step { IS_PRIMARY && LENGTH(own.log) < TICKS && !IS_HANDING_OVER ->
        own.log = own.log | current.term << 4 * LENGTH(own.log);
        term_logs[current.term] = own.log }
-  // A standby or a spare acknowledges its log, after it has received one more frame or none.
+  // A standby or a learner acknowledges its log, after it has received one more frame or none.
   :: d_step { IS_LIVE && current.primary != _pid && ACCEPTS_FRAMES && HAS(started_terms, current.term) &&
-              (IS_STANDBY || (_pid == SPARE && seeder == current.primary)) ->
+              (IS_STANDBY || (_pid == LEARNER && seeder == current.primary)) ->
        CHECK(standby_prefix, IS_PREFIX(own.log, term_logs[current.term]));
        tick = LENGTH(own.log);
        tick = tick + (tick == 0 || HAS(ACKNOWLEDGERS(tick), _pid));
@@ -201,24 +201,24 @@ active [REPLICA_COUNT] proctype run_replica() {
        check_released_ticks(); skip }
   :: d_step { (IS_PRIMARY || (IS_STANDBY && IS_SEALED(own))) && seeder == NONE ->
        seeder = _pid;
-       replicas[SPARE].revision = own.revision;
-       replicas[SPARE].sealed_term = (IS_PRIMARY -> 0 : current.term);
-       replicas[SPARE].log = own.log }
+       replicas[LEARNER].revision = own.revision;
+       replicas[LEARNER].sealed_term = (IS_PRIMARY -> 0 : current.term);
+       replicas[LEARNER].log = own.log }
   PROPOSE_STANDBYS(current.standbys)
-  PROPOSE_STANDBYS(FIRST_STANDBY | OWN_SPARE)
-  PROPOSE_STANDBYS(OTHER_STANDBY | OWN_SPARE)
-  PROPOSE_STANDBYS(OWN_SPARE)
+  PROPOSE_STANDBYS(FIRST_STANDBY | OWN_LEARNER)
+  PROPOSE_STANDBYS(OTHER_STANDBY | OWN_LEARNER)
+  PROPOSE_STANDBYS(OWN_LEARNER)
   HAND_OVER(FIRST_STANDBY)
   HAND_OVER(OTHER_STANDBY)
   :: d_step { IS_STANDBY && !IS_SEALED(own) && own.revision <= DECISIONS -> own.sealed_term = current.term }
-  :: d_step { IS_STANDBY && IS_SEALED(own) && MAY_PROPOSE && (PEERS || HAS_SPARE) &&
+  :: d_step { IS_STANDBY && IS_SEALED(own) && MAY_PROPOSE && (PEERS || HAS_LEARNER) &&
               (!PEERS || HAS_SEALED_PEER) && REACHES(LONGEST_LOG, MIN_TICK) ->
-       own.fetched_log = LONGEST_LOG; standbys_to_list = PEERS | OWN_SPARE; propose_takeover() }
+       own.fetched_log = LONGEST_LOG; standbys_to_list = PEERS | OWN_LEARNER; propose_takeover() }
 #if TOLERANCE == 2
-  // A takeover without the other standby, whose log may be longer. It needs no spare here, so
-  // that the only spare can make one.
+  // A takeover without the other standby, whose log may be longer. It needs no learner here, so
+  // that the only learner can make one.
   :: d_step { IS_STANDBY && IS_SEALED(own) && MAY_PROPOSE && PEERS && REACHES(own.log, MIN_TICK) ->
-       own.fetched_log = own.log; standbys_to_list = RETAINED_PEERS | OWN_SPARE; propose_takeover() }
+       own.fetched_log = own.log; standbys_to_list = RETAINED_PEERS | OWN_LEARNER; propose_takeover() }
 #endif
   // Another proposer can complete the proposal of a replica that has crashed or been rejected.
   :: d_step { own.proposal.term != 0 && own.revision == newest_revision ->

@@ -10,7 +10,7 @@ constexpr Duration kProgressTimeout = 2s;
 
 }  // namespace
 
-void CatchUpTracker::update(const ReplicaState& state, Tick known_tick, bool is_spare,
+void CatchUpTracker::update(const ReplicaState& state, Tick known_tick, bool is_learner,
                             TimePoint now) {
   // Input frames wait in the log until the game has loaded.
   const bool is_loading = state.is_game_outdated && !state.is_diverged;
@@ -26,7 +26,7 @@ void CatchUpTracker::update(const ReplicaState& state, Tick known_tick, bool is_
   }
   const bool awaits_first_frame =
       state.simulated_tick == state.seed_tick && !state.log.get_last_position().is_final;
-  if (is_loading || (is_spare && (is_behind || awaits_first_frame))) {
+  if (is_loading || (is_learner && (is_behind || awaits_first_frame))) {
     is_catching_up_ = true;
   } else if (backlog_tick_count <= state.count_ticks(kMaxLag / 2)) {
     is_catching_up_ = false;

@@ -8,10 +8,10 @@ namespace tickwire::replication {
 class CatchUpTracker {
  public:
   // `known_tick` is the newest tick that the standby knows to exist.
-  void update(const ReplicaState& state, Tick known_tick, bool is_spare, TimePoint now);
+  void update(const ReplicaState& state, Tick known_tick, bool is_learner, TimePoint now);
 
   // True from the seed, or the start of a load or restore, until the game has simulated a frame, if
-  // any can follow, and is close to `known_tick`. A spare also returns to this state whenever it
+  // any can follow, and is close to `known_tick`. A learner also returns to this state whenever it
   // falls behind.
   [[nodiscard]] bool is_catching_up() const { return is_catching_up_; }
   // True if the standby is kMaxLag behind, unless it is catching up and its backlog shrinks.

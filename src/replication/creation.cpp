@@ -12,15 +12,15 @@ namespace {
 constexpr Duration kSeedingTimeout = 3s;
 // A load may take longer than a drain. The request is then repeated on another node.
 constexpr Duration kMaxLoadTimeWhileLeaving = 1s;
-// The standbys wait for a load of up to this long, which spares them a level that fails at once.
+// The standbys wait for a load of up to this long, which learners them a level that fails at once.
 constexpr Duration kMaxExclusiveLoadTime = 250ms;
 
 }  // namespace
 
-Creation::Creation(ReplicaState& state, FollowerSet& spares, const RecordIdentity& identity,
+Creation::Creation(ReplicaState& state, FollowerSet& learners, const RecordIdentity& identity,
                    const Bytes& extension, TimePoint now)
     : state_(state),
-      spares_(spares),
+      learners_(learners),
       witnesses_(state),
       start_time_(now),
       timeout_time_(now + kSeedingTimeout),
@@ -36,8 +36,8 @@ Creation::Creation(ReplicaState& state, FollowerSet& spares, const RecordIdentit
 
 Status Creation::update(TimePoint now) {
   poll_time_ = now + state_.get_heartbeat_interval();
-  for (Follower& spare : spares_) {
-    spare.update(!spare.get_progress().ack_time, now);
+  for (Follower& learner : learners_) {
+    learner.update(!learner.get_progress().ack_time, now);
   }
   if (now >= notice_time_) {
     send_creation_notices(now);
@@ -46,34 +46,34 @@ Status Creation::update(TimePoint now) {
 }
 
 Status Creation::seed_standbys(TimePoint now) {
-  if (!state_.has_loaded_game || std::ranges::any_of(spares_, &Follower::is_preparing)) {
-    if (state_.is_leaving && now - start_time_ > kMaxLoadTimeWhileLeaving) {
+  if (!state_.has_loaded_game || std::ranges::any_of(learners_, &Follower::is_preparing)) {
+    if (state_.is_draining && now - start_time_ > kMaxLoadTimeWhileLeaving) {
       return {StatusCode::kUnavailable, "the node that was loading the game is leaving"};
     }
     timeout_time_ = now + kSeedingTimeout;
   }
   if (!state_.has_loaded_game) {
-    place_spares_during_load(now);
+    place_learners_during_load(now);
     return {};
   }
   if (!std::exchange(has_seen_game_load_, true)) {
-    spares_.clear_search_status();  // The failure of a search during the load may be outdated.
+    learners_.clear_search_status();  // The failure of a search during the load may be outdated.
   }
   if (now >= timeout_time_) {
     return make_error(StatusCode::kUnavailable, "the standbys were not seeded within {} ms",
                       to_milliseconds(kSeedingTimeout));
   }
-  spares_.remove_spares([](const Follower& spare) { return !spare.is_fit(); }, now);
-  if (std::ssize(spares_) < proposal_.standby_count) {
-    const Status& status = spares_.get_search_status();
+  learners_.remove_learners([](const Follower& learner) { return !learner.is_eligible(); }, now);
+  if (std::ssize(learners_) < proposal_.standby_count) {
+    const Status& status = learners_.get_search_status();
     if (status.is_ok()) {
-      spares_.search_spare(nullptr, now);
+      learners_.search_learner(nullptr, now);
       return {};
     }
     if (status.get_code() == StatusCode::kResourceExhausted) {
       return status;
     }
-    if (spares_.size() == 0) {
+    if (learners_.size() == 0) {
       return make_error(StatusCode::kUnavailable, "no other machine takes a standby: {}",
                         status.get_message());
     }
@@ -83,27 +83,29 @@ Status Creation::seed_standbys(TimePoint now) {
 }
 
 // Nothing fails the creation yet, so that an error of the primary's own load wins. For the same
-// reason a spare whose load has failed is not replaced: the level may fail everywhere.
-void Creation::place_spares_during_load(TimePoint now) {
+// reason a learner whose load has failed is not replaced: the level may fail everywhere.
+void Creation::place_learners_during_load(TimePoint now) {
   if (now - kMaxExclusiveLoadTime < state_.game_load_start_time) {
     return;
   }
-  spares_.remove_spares(
-      [](const Follower& spare) { return !spare.is_fit() && spare.get_load_status().is_ok(); },
+  learners_.remove_learners(
+      [](const Follower& learner) {
+        return !learner.is_eligible() && learner.get_load_status().is_ok();
+      },
       now);
-  if (std::ssize(spares_) < proposal_.standby_count) {
-    spares_.search_spare(nullptr, now);
+  if (std::ssize(learners_) < proposal_.standby_count) {
+    learners_.search_learner(nullptr, now);
   }
 }
 
 void Creation::register_when_ready(TimePoint now) {
-  if (!std::ranges::all_of(spares_,
-                           [&](const Follower& spare) { return spare.is_responsive(now); })) {
+  if (!std::ranges::all_of(learners_,
+                           [&](const Follower& learner) { return learner.is_responsive(now); })) {
     return;
   }
   MatchConfig config = proposal_;
-  for (const Follower& spare : spares_) {
-    config.standbys.push_back(spare.get_endpoint());
+  for (const Follower& learner : learners_) {
+    config.standbys.push_back(learner.get_endpoint());
   }
   if (config.standby_count > 0 && !witnesses_.select_witnesses(config, now)) {
     return;

@@ -10,7 +10,7 @@ namespace tickwire::replication {
 class Creation {
  public:
   // Both references must outlive the role.
-  Creation(ReplicaState& state, FollowerSet& spares, const RecordIdentity& identity,
+  Creation(ReplicaState& state, FollowerSet& learners, const RecordIdentity& identity,
            const Bytes& extension, TimePoint now);
 
   // Returns an error if the match cannot be created. Its registration has not started then.
@@ -19,12 +19,12 @@ class Creation {
 
  private:
   Status seed_standbys(TimePoint now);
-  void place_spares_during_load(TimePoint now);
+  void place_learners_during_load(TimePoint now);
   void register_when_ready(TimePoint now);
   void send_creation_notices(TimePoint now);
 
   ReplicaState& state_;
-  FollowerSet& spares_;
+  FollowerSet& learners_;
   WitnessSelector witnesses_;
   MatchConfig proposal_;
   TimePoint start_time_;

@@ -48,9 +48,9 @@ class PrimaryMonitor {
   // whole failure timeout applies.
   void check_silence(TimePoint now);
   void set_extra_timeout(Duration timeout) { extra_timeout_ = timeout; }
-  void set_gone() { is_gone_ = true; }
+  void set_terminated() { is_terminated_ = true; }
 
-  [[nodiscard]] bool is_gone() const { return is_gone_; }
+  [[nodiscard]] bool is_terminated() const { return is_terminated_; }
   [[nodiscard]] TimePoint get_message_time() const { return message_time_; }
   // The silence after which the primary is suspected. It grows with the lateness of the recent
   // messages, up to the failure timeout. It starts there, so that takeovers do not cause each
@@ -67,7 +67,7 @@ class PrimaryMonitor {
   Duration mean_lateness_;
   Duration extra_timeout_{};
   TimePoint adaptive_suspicion_time_ = kNever;  // Set by `check_silence`.
-  bool is_gone_ = false;
+  bool is_terminated_ = false;
 };
 
 // Tracks for how long frames with events have waited for a watermark. With several such frames it

@@ -131,9 +131,10 @@ void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hi
       .match_time = now + send_delay - state_->start_time + min_round_trip_.value_or(0s) / 2,
       .schedule_version = state_->schedule_version,
       .requests_takeover = term_ != 0 && state_->requests_takeover,
-      .extra_timeout_ms = static_cast<std::uint16_t>(
-          (now < state_->transfer_end_time ? state_->options.failure_timeout : min_round_trip_.value_or(0s)) /
-          1ms)};
+      .extra_timeout_ms = static_cast<std::uint16_t>((now < state_->transfer_end_time
+                                                          ? state_->options.failure_timeout
+                                                          : min_round_trip_.value_or(0s)) /
+                                                     1ms)};
   state_->send(endpoint_, message, known_revision_);
   if (is_last && timed_sequence_ == 0) {
     timed_sequence_ = sequence_;
@@ -154,7 +155,7 @@ void Follower::record_send(TimePoint now) {
 void Follower::record_answer() {
   unanswered_since_.reset();
   unanswered_probe_count_ = 0;
-  liveness_ = is_gone() ? liveness_ : PeerLiveness::kResponsive;
+  liveness_ = is_terminated() ? liveness_ : PeerLiveness::kResponsive;
 }
 
 void Follower::update_liveness(TimePoint now) {
@@ -165,13 +166,13 @@ void Follower::update_liveness(TimePoint now) {
   const Duration silence = now - *unanswered_since_;
   const Duration timeout = state_->options.failure_timeout;
   // During a local queue, wait up to kMaxLag: replacing the standby would not help, and the new
-  // standby's seed would lengthen the queue. A background spare gets as long, because a large
+  // standby's seed would lengthen the queue. A background learner gets as long, because a large
   // seed stalls its worker, and its replacement would start from the beginning.
-  // So does a candidate's spare on the stalled primary's worker, which is the last one left.
+  // So does a candidate's learner on the stalled primary's worker, which is the last one left.
   const bool is_last_resort = term_ == 0 && endpoint_.worker.id == state_->config.primary.worker.id;
   if (now >= state_->pause_detector.get_grace_end() && silence >= timeout + smoothed_round_trip_ &&
       (silence >= kMaxLag ||
-       !(state_->host.has_local_queue() || is_background_spare() || is_last_resort))) {
+       !(state_->host.has_local_queue() || is_background_learner() || is_last_resort))) {
     liveness_ = PeerLiveness::kSilent;
   } else if (silence > timeout / 2 + smoothed_round_trip_) {
     liveness_ = PeerLiveness::kOverdue;
@@ -203,7 +204,7 @@ bool Follower::is_blocking() const {
 }
 
 // The clients get nothing while a standby straggles, so it has less time than a silent one. If both
-// are overdue, that only starts their spares early.
+// are overdue, that only starts their learners early.
 void Follower::detect_straggling(Tick leading_tick, TimePoint now) {
   if (progress_.held_tick >= leading_tick_ || now < state_->pause_detector.get_grace_end()) {
     leading_tick_ = leading_tick;
@@ -231,7 +232,7 @@ TimePoint Follower::get_next_deadline() const {
 TimePoint Follower::get_probe_time() const {
   Duration interval = state_->get_heartbeat_interval();
   if (phase_ != Phase::kStreaming) {
-    // Probe faster while unanswered: losing a spare to a few dropped datagrams costs another game
+    // Probe faster while unanswered: losing a learner to a few dropped datagrams costs another game
     // load.
     return send_time_ + (unanswered_since_ ? interval / 4 : interval);
   }
@@ -264,7 +265,7 @@ void Follower::handle_seed_status(const SeedStatus& status, TimePoint now) {
     return;
   }
   record_answer();
-  progress_.health.is_leaving = status.is_leaving;
+  progress_.health.is_draining = status.is_draining;
   if (!status.load_status.is_ok()) {
     load_status_ = status.load_status;
   } else if (status.phase == SeedStatus::Phase::kLoadingGame) {
@@ -379,7 +380,7 @@ bool Follower::is_behind_log() const {
   return (phase_ == Phase::kSeeding || progress_.ack_time) && progress_.held_tick < start.tick;
 }
 
-bool Follower::is_background_spare() const {
+bool Follower::is_background_learner() const {
   const MatchConfig* const proposal = state_->channel.get_proposal();
   return has_log_position() && (term_ != 0 || state_->revision == 0) && !skips_game_load_ &&
          !state_->config.has_member(endpoint_.id) &&
@@ -400,7 +401,7 @@ bool Follower::is_responsive_after_pause(TimePoint now) const {
 }
 
 std::string_view Follower::describe_condition() const {
-  if (is_gone()) {
+  if (is_terminated()) {
     return "is gone";
   }
   if (is_silent()) {
@@ -409,7 +410,7 @@ std::string_view Follower::describe_condition() const {
   if (progress_.health.is_diverged) {
     return "has diverged";
   }
-  return progress_.health.is_leaving ? "is leaving" : "is lagging";
+  return progress_.health.is_draining ? "is leaving" : "is lagging";
 }
 
 }  // namespace tickwire::replication

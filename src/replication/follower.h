@@ -56,7 +56,7 @@ class Follower {
   void set_probes_reduced(bool are_reduced) { are_probes_reduced_ = are_reduced; }
   // See MovePlan::replaces_standby.
   void set_too_slow(bool is_too_slow) { is_too_slow_ = is_too_slow; }
-  void set_gone() { liveness_ = PeerLiveness::kTerminated; }
+  void set_terminated() { liveness_ = PeerLiveness::kTerminated; }
   void set_listing_time(TimePoint time) { listing_time_ = time; }
   void record_takeover_query(TimePoint now) { takeover_query_time_ = now; }
 
@@ -79,7 +79,7 @@ class Follower {
   [[nodiscard]] TimePoint get_listing_time() const { return listing_time_; }
   [[nodiscard]] Duration get_round_trip_time() const { return smoothed_round_trip_; }
   [[nodiscard]] PeerLiveness get_liveness() const { return liveness_; }
-  [[nodiscard]] bool is_gone() const { return liveness_ >= PeerLiveness::kTerminated; }
+  [[nodiscard]] bool is_terminated() const { return liveness_ >= PeerLiveness::kTerminated; }
   [[nodiscard]] bool is_silent() const { return liveness_ == PeerLiveness::kSilent; }
   // The send time of the first unanswered message. Requires `is_silent`.
   [[nodiscard]] TimePoint get_silence_start() const { return *unanswered_since_; }
@@ -93,25 +93,25 @@ class Follower {
     return is_promotable() && !progress_.health.is_game_outdated &&
            progress_.health.diverged_tick == 0;
   }
-  // True if it is a spare with a seed that no takeover or stalled match waits for.
-  [[nodiscard]] bool is_background_spare() const;
+  // True if it is a learner with a seed that no takeover or stalled match waits for.
+  [[nodiscard]] bool is_background_learner() const;
   // True if releases wait for it, and it receives frames too slowly for the match to continue.
   [[nodiscard]] bool is_blocking() const;
   // True if it has sealed itself because the frames did not reach it. Either end of the link may be
   // the cause.
   [[nodiscard]] bool is_sealed_with_backlog() const;
   // True if there is no reason to replace it, except that it may be leaving.
-  [[nodiscard]] bool is_working() const {
+  [[nodiscard]] bool is_healthy() const {
     return is_promotable() && !progress_.health.is_lagging && !is_blocking();
   }
   // True if there is no reason to replace it.
-  [[nodiscard]] bool is_fit() const { return is_working() && !progress_.health.is_leaving; }
+  [[nodiscard]] bool is_eligible() const { return is_healthy() && !progress_.health.is_draining; }
   // True if it has acknowledged its seed, and is answering now.
   [[nodiscard]] bool is_responsive(TimePoint now) const;
   // Like `is_responsive`, but ignores an answer that has waited during a pause of this replica. A
-  // spare gives up if that pause is long.
+  // learner gives up if that pause is long.
   [[nodiscard]] bool is_responsive_after_pause(TimePoint now) const;
-  // Says why it is not fit.
+  // Says why it is not eligible.
   [[nodiscard]] std::string_view describe_condition() const;
 
  private:

@@ -34,7 +34,7 @@ void FollowerSet::apply_config(TimePoint now) {
   }
 }
 
-void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint now) {
+void FollowerSet::search_learner(const ReplicaEndpoint* other_member, TimePoint now) {
   const bool is_urgent =
       state_.revision != 0 && std::ranges::all_of(followers_, [](const Follower& follower) {
         return follower.is_lost() || follower.get_progress().health.has_load_failed;
@@ -51,14 +51,14 @@ void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint no
     request.retained_workers.push_back(other_member->worker);
   }
   for (const Follower& follower : followers_) {
-    if (follower.is_fit()) {
+    if (follower.is_eligible()) {
       request.retained_workers.push_back(follower.get_endpoint().worker);
-    } else if (!follower.is_gone() || search_backoff_ == Duration::zero()) {
+    } else if (!follower.is_terminated() || search_backoff_ == Duration::zero()) {
       // The worker of a replica that is gone may be running, and may be the only one that is free.
       apply_exclusion(make_exclusion(follower, now), request);
     }
   }
-  request.accepts_last_resort =
+  request.allows_cordoned_workers =
       request.is_new_match || is_urgent || request.retained_workers.size() <= max_standby_count_;
   std::erase_if(exclusions_, [&](const Exclusion& exclusion) { return now >= exclusion.end_time; });
   for (const Exclusion& exclusion : exclusions_) {
@@ -105,7 +105,7 @@ void FollowerSet::apply_exclusion(const Exclusion& exclusion, StandbyRequest& re
 void FollowerSet::search_better_zone(TimePoint now) {
   StandbyRequest request{.retained_workers = {state_.config.primary.worker},
                          .excluded_workers = {},
-                         .accepts_last_resort = false,
+                         .allows_cordoned_workers = false,
                          .requires_better_zone = true};
   for (const ReplicaEndpoint& member : state_.config.standbys) {
     request.retained_workers.push_back(member.worker);
@@ -151,9 +151,9 @@ void FollowerSet::handle_search_result(const Result<ReplicaEndpoint>& result, Ti
         follower.send_probe(now);
       }
     }
-    Follower& spare = followers_.emplace_back(state_, *result);
-    spare.start_seeding();
-    spare.start_term(term_, now);
+    Follower& learner = followers_.emplace_back(state_, *result);
+    learner.start_seeding();
+    learner.start_term(term_, now);
     if (term_ != 0) {
       state_.host.report_event(ReplicaEventKind::kReconfigurationStarted,
                                fmt::format("seeding a standby on node {}", result->worker.node));
@@ -172,8 +172,8 @@ void FollowerSet::exclude_machine(const WorkerEndpoint& worker, TimePoint now) {
   exclusions_.push_back({worker, ExclusionScope::kMachineAtFirst, now + kExclusionTime});
 }
 
-void FollowerSet::remove_spares(const std::function<bool(const Follower&)>& predicate,
-                                TimePoint now) {
+void FollowerSet::remove_learners(const std::function<bool(const Follower&)>& predicate,
+                                  TimePoint now) {
   const MatchConfig* const proposal = state_.channel.get_proposal();
   std::erase_if(followers_, [&](const Follower& follower) {
     if (state_.config.has_member(follower.get_id()) ||
@@ -190,7 +190,7 @@ void FollowerSet::remove_spares(const std::function<bool(const Follower&)>& pred
           {node,
            make_error(StatusCode::kUnavailable, R"(the game failed to load on node "{}")", node),
            now});
-    } else if (!follower.is_fit()) {
+    } else if (!follower.is_eligible()) {
       remove_exclusion(follower.get_endpoint().worker.id);
       exclusions_.push_back(make_exclusion(follower, now));
     }
@@ -199,7 +199,7 @@ void FollowerSet::remove_spares(const std::function<bool(const Follower&)>& pred
 }
 
 void FollowerSet::clear(TimePoint now) {
-  remove_spares([](const Follower& /*spare*/) { return true; }, now);
+  remove_learners([](const Follower& /*learner*/) { return true; }, now);
   followers_.clear();
   term_ = 0;
   if (search_state_ == SearchState::kRunning) {

@@ -1,4 +1,4 @@
-// The replicas that this one streams to: the listed standbys of a primary, and spares, which are
+// The replicas that this one streams to: the listed standbys of a primary, and learners, which are
 // being seeded or wait to be listed.
 #pragma once
 
@@ -26,13 +26,14 @@ class FollowerSet {
   void record_standby_count(std::size_t count) {
     max_standby_count_ = std::max(max_standby_count_, count);
   }
-  // Streams the log to the spares and to the standbys of the configuration, in its term.
+  // Streams the log to the learners and to the standbys of the configuration, in its term.
   void apply_config(TimePoint now);
-  // Asks the host for one more spare, unless a search is running or the last one has just failed.
-  // The spare will be on another machine than this replica, the fit followers and `other_member`.
-  void search_spare(const ReplicaEndpoint* other_member, TimePoint now);
-  // Asks the host for a spare in a zone that no member is in. This search neither delays that of
-  // `search_spare` nor affects its status, and its spare is dismissed if the members have changed.
+  // Asks the host for one more learner, unless a search is running or the last one has just failed.
+  // The learner will be on another machine than this replica, the fit followers and `other_member`.
+  void search_learner(const ReplicaEndpoint* other_member, TimePoint now);
+  // Asks the host for a learner in a zone that no member is in. This search neither delays that of
+  // `search_learner` nor affects its status, and its learner is dismissed if the members have
+  // changed.
   void search_better_zone(TimePoint now);
   // Keeps searches away from the machine of `worker` for a short time. After a search has failed,
   // they avoid only the worker.
@@ -40,8 +41,8 @@ class FollowerSet {
   void remove_exclusion(WorkerId worker);
   // Dismisses the followers that match `predicate`, except members of the configuration and of the
   // pending proposal.
-  void remove_spares(const std::function<bool(const Follower&)>& predicate, TimePoint now);
-  // Dismisses the spares, cancels the search, and stops streaming.
+  void remove_learners(const std::function<bool(const Follower&)>& predicate, TimePoint now);
+  // Dismisses the learners, cancels the search, and stops streaming.
   void clear(TimePoint now);
 
   // Returns the follower with `id`, or nullptr.

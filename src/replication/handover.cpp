@@ -28,7 +28,7 @@ bool is_urgent(HandoverReason reason) {
 }
 
 bool is_listed_and_usable(const FollowerSet& followers, const Follower& follower) {
-  return followers.is_listed(follower) && !follower.is_gone() &&
+  return followers.is_listed(follower) && !follower.is_terminated() &&
          !follower.get_progress().health.is_diverged;
 }
 
@@ -41,7 +41,7 @@ bool Handover::is_active() const {
 
 void Handover::update(TimePoint now) {
   const MovePlan plan = update_plan(now);
-  reason_since_ = !plan.reason && !state_.is_leaving ? kNever : std::min(reason_since_, now);
+  reason_since_ = !plan.reason && !state_.is_draining ? kNever : std::min(reason_since_, now);
   takeover_allowed_since_ = plan.allows_takeover ? std::min(takeover_allowed_since_, now) : kNever;
   needs_takeover_ = takeover_allowed_since_ <= now - 2 * state_.options.failure_timeout;
   for (Follower& follower : followers_) {
@@ -89,13 +89,14 @@ OutcomeObservation Handover::observe_outcome(TimePoint now) {
     timed_tick_time_ = now;
   }
   // Without clients, a degraded machine harms nobody.
-  const bool counts_machine = (state_.rank.is_slow || state_.host.has_slow_probes()) && state_.host.get_connectivity().has_sessions;
+  const bool counts_machine = (state_.rank.is_slow || state_.host.has_slow_probes()) &&
+                              state_.host.get_connectivity().has_sessions;
   return {.release_delay = std::max(release_delay_, now - timed_tick_time_),
           .stall_timeout = kStallTimeoutFactor * timeout,
           .counts_probes = now >= probe_grace_end_ && !last.is_final,
           .is_slow = counts_machine && state_.rank.is_slow,
           .has_slow_probes = counts_machine && state_.host.has_slow_probes(),
-.has_local_queue = state_.host.has_local_queue(),
+          .has_local_queue = state_.host.has_local_queue(),
           .receives_clients = state_.host.get_client_receive_time() > now - timeout};
 }
 
@@ -106,7 +107,7 @@ std::optional<HandoverReason> Handover::poll_fault(TimePoint now) {
   if (has_game_crashed()) {
     return HandoverReason::kGameCrashed;
   }
-  if (!state_.is_leaving) {
+  if (!state_.is_draining) {
     leave_stagger_.reset();
   } else if (leave_stagger_.poll_delay_end(state_, now)) {
     return HandoverReason::kLeaving;
@@ -199,8 +200,8 @@ void Handover::start(HandoverReason reason, ReplicaId successor_id, TimePoint no
     return;
   }
   if (takeover_allowed_since_ != kNever) {
-    // A seed would keep the link full, and the successor cannot use this primary's spares.
-    followers_.remove_spares([](const Follower& /*spare*/) { return true; }, now);
+    // A seed would keep the link full, and the successor cannot use this primary's learners.
+    followers_.remove_learners([](const Follower& /*learner*/) { return true; }, now);
     successor = followers_.find(successor_id);
   }
   start_time_ = now;

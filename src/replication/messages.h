@@ -56,18 +56,18 @@ struct StandbyHealth {
   bool is_catching_up = false;    // See CatchUpTracker.
   bool has_load_failed = false;   // The cause of `is_diverged`.
   EventSequence first_event = 1;  // See Replica::set_first_event.
-  bool is_leaving = false;
-  bool is_lagging = false;     // In simulation or on disk.
-  bool has_slow_disk = false;  // The cause of `is_lagging`.
+  bool is_draining = false;
+  bool is_lagging = false;           // In simulation or on disk.
+  bool has_slow_disk = false;        // The cause of `is_lagging`.
   std::uint8_t probing_percent = 0;  // Of the clients, which probe it for lack of snapshots.
-  bool is_missing_clients = false;  // It could not send to every client at once.
-  bool has_slow_probes = false;  // See ReplicaHost.
-  bool has_spare = false;           // It is taking over, and prepares a standby of its own.
+  bool is_missing_clients = false;   // It could not send to every client at once.
+  bool has_slow_probes = false;      // See ReplicaHost.
+  bool has_learner = false;          // It is taking over, and prepares a standby of its own.
   StandbyRank rank;
 
   TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, is_catching_up, has_load_failed,
-                  first_event, is_leaving, is_lagging, has_slow_disk, probing_percent,
-                  is_missing_clients, has_slow_probes, has_spare, rank)
+                  first_event, is_draining, is_lagging, has_slow_disk, probing_percent,
+                  is_missing_clients, has_slow_probes, has_learner, rank)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.
@@ -104,15 +104,15 @@ struct SeedAckMessage {
 // The heartbeat of a seeder that has no chunk to send.
 struct SeedQuery {};
 
-// From a spare: the answer to a SeedQuery, also sent when `phase` changes.
+// From a learner: the answer to a SeedQuery, also sent when `phase` changes.
 struct SeedStatus {
   enum class Phase : std::uint8_t { kLoadingGame, kAwaitingSeed, kSeeded };
 
   Phase phase = Phase::kLoadingGame;
-  bool is_leaving = false;
-  Status load_status;  // If the game failed to load, the error. The spare is then unusable.
+  bool is_draining = false;
+  Status load_status;  // If the game failed to load, the error. The learner is then unusable.
 
-  TICKWIRE_FIELDS(phase, is_leaving, load_status)
+  TICKWIRE_FIELDS(phase, is_draining, load_status)
 };
 
 // A standby's part in the selection of the candidate.

@@ -28,7 +28,7 @@ bool can_succeed(const StandbyObservation& standby, HandoverReason reason) {
   }
   return reason == HandoverReason::kDiverged || reason == HandoverReason::kGameCrashed ||
          (standby.is_known_to_clients && !health.is_lagging && !standby.is_blocking &&
-          (!health.is_leaving || get_probing_percent(standby) > kMajorityPercent));
+          (!health.is_draining || get_probing_percent(standby) > kMajorityPercent));
 }
 
 std::optional<HandoverReason> select_reason(const MoveInput& input) {
@@ -58,7 +58,8 @@ Attribution attribute_outcome(const OutcomeObservation& outcome,
   }
   // One slow probe is weak evidence, because the peers may not have measured a common delay yet.
   // With one standby, it cannot even tell the two machines apart.
-  const bool has_slow_link = !has_one_standby && outcome.has_slow_probes && outcome.has_local_queue &&
+  const bool has_slow_link = !has_one_standby && outcome.has_slow_probes &&
+                             outcome.has_local_queue &&
                              !std::ranges::all_of(standbys, has_slow_probes);
   const bool is_starving = probing_percent > kMinorityPercent;
   if ((outcome.is_slow && (is_late || is_starving)) || (has_slow_link && is_starving) ||
@@ -68,7 +69,9 @@ Attribution attribute_outcome(const OutcomeObservation& outcome,
   if (has_slow_link && is_late) {
     return {Suspect::kPrimary};
   }
-  if (has_one_standby && (outcome.release_delay >= outcome.stall_timeout || (is_late && has_slow_probes(standbys.front()) && !outcome.has_slow_probes))) {
+  if (has_one_standby &&
+      (outcome.release_delay >= outcome.stall_timeout ||
+       (is_late && has_slow_probes(standbys.front()) && !outcome.has_slow_probes))) {
     return {Suspect::kStandby};
   }
   return {probing_percent > kMajorityPercent ? Suspect::kPrimary : Suspect::kNone};
@@ -98,7 +101,7 @@ MovePlan plan_move(const MoveInput& input) {
     plan.allows_takeover =
         reason == HandoverReason::kClientsUnreachable || reason == HandoverReason::kSlowMachine;
     const std::tuple rank(is_alternative, get_probing_percent(standby) <= kMajorityPercent,
-                          health.is_leaving, standby.lacks_history, health.rank.is_slow,
+                          health.is_draining, standby.lacks_history, health.rank.is_slow,
                           health.is_missing_clients,
                           health.rank.load_permille + standby.random_bits % kLoadSpreadPermille);
     if (standby.is_responsive && (plan.successor_id == 0 || rank < lowest_rank)) {

@@ -9,7 +9,7 @@ namespace {
 // really have failed.
 constexpr Duration kMaxDeferral = 1s;
 // The same if no client is expected, so that a real failure waits for the whole deferral. It covers
-// the other side's detection of a stalled primary, and the seeding of a spare.
+// the other side's detection of a stalled primary, and the seeding of a learner.
 constexpr Duration kMaxDeferralWithoutClients = 500ms;
 // The same for a link that works in one direction only. It is shorter, because the standby's input
 // may be what is lost, and the primary must then propose before that standby's deferral ends.
@@ -38,7 +38,7 @@ bool is_awaiting_clients(const ReplicaState& state, std::span<const ReplicaEndpo
   if (connectivity.snapshot_time >= silence_start - max_timeout) {
     return true;
   }
-  // Clients probe a standby once their snapshots stop. Without clients, only a spare in a third
+  // Clients probe a standby once their snapshots stop. Without clients, only a learner in a third
   // zone can distinguish the sides of a partition.
   return has_other_zone(state, silent_members) &&
          (connectivity.has_sessions ||
@@ -51,7 +51,7 @@ bool should_defer_takeover(const ReplicaState& state, const PrimaryMonitor& prim
                            std::span<const ReplicaEndpoint> new_standbys, TimePoint now) {
   const TimePoint silence_start = primary.get_message_time();
   const Duration timeout = primary.get_adaptive_timeout();
-  return !primary.is_gone() && now - silence_start >= timeout &&
+  return !primary.is_terminated() && now - silence_start >= timeout &&
          !has_other_zone(state, new_standbys) &&
          is_awaiting_clients(state, {&state.config.primary, 1}, silence_start, timeout, now);
 }

@@ -1,5 +1,5 @@
 // Defers the proposals of a replica whose zone may have lost the other zones and the clients. Such
-// a zone may still reach a quorum and supply a spare, so neither shows that it can serve a match.
+// a zone may still reach a quorum and supply a learner, so neither shows that it can serve a match.
 #pragma once
 
 #include <span>

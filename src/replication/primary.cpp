@@ -36,7 +36,7 @@ void Primary::handle_config(const MatchConfig& previous, TimePoint now) {
     }
   }
   // A removed standby discards itself when it learns of this revision, so it is never listed again.
-  followers_.remove_spares(
+  followers_.remove_learners(
       [&](const Follower& follower) { return previous.has_member(follower.get_id()); }, now);
   followers_.apply_config(now);
   record_member_changes(previous, now);
@@ -89,7 +89,7 @@ void Primary::update(TimePoint now) {
   const bool is_unreplicated = state_.replicated_tick < state_.log.get_last_tick();
   for (Follower& follower : followers_) {
     const bool is_behind = follower.get_progress().acknowledged_tick < state_.log.get_last_tick();
-    follower.set_probes_reduced(is_yielding());
+    follower.set_probes_reduced(is_stepping_down());
     follower.update(
         (is_unreplicated && is_behind && !follower.is_lost()) || handover_.is_awaiting(follower),
         now);
@@ -183,7 +183,7 @@ void Primary::request_abort(AbortRequest request) {
 void Primary::propose_finish_if_due(TimePoint now) {
   const auto may_succeed = [&](const Follower& follower) {
     const StandbyHealth& health = follower.get_progress().health;
-    return followers_.is_listed(follower) && !follower.is_gone() && !health.is_diverged &&
+    return followers_.is_listed(follower) && !follower.is_terminated() && !health.is_diverged &&
            health.diverged_tick == 0;
   };
   if (state_.is_diverged && std::ranges::none_of(followers_, may_succeed)) {

@@ -28,8 +28,8 @@ class Primary {
   [[nodiscard]] std::vector<ReplicaEndpoint> list_ready_standbys() const;
   [[nodiscard]] int count_live_voters() const;
   [[nodiscard]] int get_desired_voter_count() const { return witnesses_.get_desired_voter_count(); }
-  [[nodiscard]] bool is_yielding() const {
-    return is_fenced_by_seal() && reconfiguration_.is_yielding();
+  [[nodiscard]] bool is_stepping_down() const {
+    return is_fenced_by_seal() && reconfiguration_.is_stepping_down();
   }
   [[nodiscard]] Tick get_acknowledged_tick(ReplicaId standby_id) const {
     const Follower* const follower = followers_.find(standby_id);

@@ -14,10 +14,10 @@ namespace {
 // The time that a live primary leaves a candidate to finish its takeover.
 constexpr Duration kReelectionDelay = 200ms;
 // The same for a primary whose frames do not reach the candidate. It covers the 500 ms in which
-// the queue of this primary's link may drain, and a search for a spare whose answers cross that
+// the queue of this primary's link may drain, and a search for a learner whose answers cross that
 // link.
 constexpr Duration kYieldingReelectionDelay = 1s;
-constexpr Duration kMaxSpareLag = 250ms;
+constexpr Duration kMaxLearnerLag = 250ms;
 constexpr double kMinStaggeredRepairLoad = 0.2;
 // From this load, a worker has too little idle time to absorb all repairs within their short delay.
 constexpr double kMinSlowRepairLoad = 0.6;
@@ -33,7 +33,7 @@ std::span<const ReplicaEndpoint> Reconfiguration::get_next_standbys() const {
 
 bool Reconfiguration::is_steady() const {
   const auto is_steady_standby = [&](const Follower& follower) {
-    return followers_.is_listed(follower) && follower.is_fit() &&
+    return followers_.is_listed(follower) && follower.is_eligible() &&
            !follower.get_progress().seal_time;
   };
   return std::ssize(followers_) == state_.config.standby_count &&
@@ -46,9 +46,9 @@ bool Reconfiguration::are_all_standbys_lost() const {
   });
 }
 
-// A stalled match resumes even with a spare that is leaving, and replaces it later.
-bool Reconfiguration::is_usable_spare(const Follower& spare) const {
-  return are_all_standbys_lost() ? spare.is_working() : spare.is_fit();
+// A stalled match resumes even with a learner that is leaving, and replaces it later.
+bool Reconfiguration::is_usable_learner(const Follower& learner) const {
+  return are_all_standbys_lost() ? learner.is_healthy() : learner.is_eligible();
 }
 
 void Reconfiguration::update(TimePoint now) {
@@ -59,8 +59,8 @@ void Reconfiguration::update(TimePoint now) {
     repair_shared_zone(now);
     return;
   }
-  update_spares(now);
-  // A stalled match must not wait for a quorum read once its spare is ready.
+  update_learners(now);
+  // A stalled match must not wait for a quorum read once its learner is ready.
   if (followers_.size() > state_.config.standbys.size() && are_all_standbys_lost()) {
     state_.channel.poll_quorum(state_.options.failure_timeout / 2, now);
   }
@@ -115,8 +115,8 @@ void Reconfiguration::update(TimePoint now) {
   state_.channel.propose(std::move(proposal), now);
 }
 
-// A spare on a witness's machine displaces that witness. With the two voters that may be left, the
-// match would not survive the loss of this primary until a further record has added a witness.
+// A learner on a witness's machine displaces that witness. With the two voters that may be left,
+// the match would not survive the loss of this primary until a further record has added a witness.
 void Reconfiguration::retain_standby_as_witness(MatchConfig& proposal) const {
   remove_surplus_witnesses(proposal, kMaxVoterCount);
   for (const ReplicaEndpoint& standby : state_.config.standbys) {
@@ -137,7 +137,7 @@ void Reconfiguration::repair_shared_zone(TimePoint now) {
   if (zone_search_time_ != kNever && now < zone_search_time_) {
     return;
   }
-  if (zone_search_time_ != kNever && !state_.is_leaving && !state_.is_diverged) {
+  if (zone_search_time_ != kNever && !state_.is_draining && !state_.is_diverged) {
     followers_.search_better_zone(now);
   }
   const Duration max_interval = std::clamp(state_.host.get_zone_search_interval(),
@@ -148,20 +148,20 @@ void Reconfiguration::repair_shared_zone(TimePoint now) {
                       Duration(state_.options.endpoint.id % zone_search_interval_.count());
 }
 
-bool Reconfiguration::is_yielding() const {
+bool Reconfiguration::is_stepping_down() const {
   return std::ranges::any_of(followers_, [&](const Follower& follower) {
     const FollowerProgress& progress = follower.get_progress();
-    return progress.seal_time && !follower.is_gone() &&
+    return progress.seal_time && !follower.is_terminated() &&
            (state_.requests_takeover || progress.held_tick < reelection_tick_ ||
             follower.is_sealed_with_backlog());
   });
 }
 
-// A spare that has received the whole log shows that the blocking standby's link is the slow one.
+// A learner that has received the whole log shows that the blocking standby's link is the slow one.
 bool Reconfiguration::can_replace_candidate(TimePoint now) const {
   return !state_.rank.is_slow && std::ranges::any_of(followers_, &Follower::is_blocking) &&
          std::ranges::any_of(followers_, [&](const Follower& follower) {
-           return is_ready_spare(follower, now) &&
+           return is_ready_learner(follower, now) &&
                   follower.get_progress().held_tick == state_.log.get_last_tick();
          });
 }
@@ -171,55 +171,55 @@ bool Reconfiguration::is_reelection_due(TimePoint seal_time, TimePoint now) cons
     return false;
   }
   return can_replace_candidate(now) ||
-         ((!is_yielding() || now - seal_time >= kYieldingReelectionDelay) &&
+         ((!is_stepping_down() || now - seal_time >= kYieldingReelectionDelay) &&
           !should_yield_to_candidate(now));
 }
 
 // A yielding primary's own link loses most probes.
 bool Reconfiguration::is_running(const Follower& follower, TimePoint now) const {
   return !follower.is_lost() ||
-         (is_yielding() && follower.get_progress().ack_time > now - kYieldingReelectionDelay);
+         (is_stepping_down() && follower.get_progress().ack_time > now - kYieldingReelectionDelay);
 }
 
 const ReplicaEndpoint* Reconfiguration::find_awaited_candidate(TimePoint now) const {
   const auto follower = std::ranges::find_if(followers_, [&](const Follower& sealed) {
     return sealed.get_progress().seal_time && is_running(sealed, now);
   });
-  return follower != followers_.end() && is_yielding()
+  return follower != followers_.end() && is_stepping_down()
              ? state_.config.find_standby(follower->get_id())
              : nullptr;
 }
 
-// A re-election restarts the candidate's search for a spare. A primary that is slow, or that has
+// A re-election restarts the candidate's search for a learner. A primary that is slow, or that has
 // not replicated its log since its previous re-election, would only stall again.
 bool Reconfiguration::should_yield_to_candidate(TimePoint now) const {
-  const auto has_spare = [&](const Follower& follower) {
-    return is_running(follower, now) && follower.get_progress().health.has_spare;
+  const auto has_learner = [&](const Follower& follower) {
+    return is_running(follower, now) && follower.get_progress().health.has_learner;
   };
-  return (state_.rank.is_slow || state_.replicated_tick < reelection_tick_ || is_yielding()) &&
-         std::ranges::any_of(followers_, has_spare);
+  return (state_.rank.is_slow || state_.replicated_tick < reelection_tick_ || is_stepping_down()) &&
+         std::ranges::any_of(followers_, has_learner);
 }
 
-void Reconfiguration::update_spares(TimePoint now) {
-  // A seed for the candidate's machine would refill the link over which its own spare has to
+void Reconfiguration::update_learners(TimePoint now) {
+  // A seed for the candidate's machine would refill the link over which its own learner has to
   // answer.
   const ReplicaEndpoint* const candidate = find_awaited_candidate(now);
-  std::vector<ReplicaEndpoint> fit_standbys;
+  std::vector<ReplicaEndpoint> eligible_standbys;
   for (const Follower& follower : followers_) {
-    if (followers_.is_listed(follower) && follower.is_fit()) {
-      fit_standbys.push_back(follower.get_endpoint());
+    if (followers_.is_listed(follower) && follower.is_eligible()) {
+      eligible_standbys.push_back(follower.get_endpoint());
     }
   }
-  const auto is_unusable = [&](const Follower& spare) {
-    return !is_usable_spare(spare) ||
-           (candidate != nullptr && is_on_same_machine(*candidate, spare.get_endpoint())) ||
-           (std::ssize(fit_standbys) == state_.config.standby_count &&
-            !improves_zone_spread(state_.config, spare.get_endpoint())) ||
-           std::ranges::any_of(fit_standbys, [&](const ReplicaEndpoint& standby) {
-             return is_on_same_machine(standby, spare.get_endpoint());
+  const auto is_unusable = [&](const Follower& learner) {
+    return !is_usable_learner(learner) ||
+           (candidate != nullptr && is_on_same_machine(*candidate, learner.get_endpoint())) ||
+           (std::ssize(eligible_standbys) == state_.config.standby_count &&
+            !improves_zone_spread(state_.config, learner.get_endpoint())) ||
+           std::ranges::any_of(eligible_standbys, [&](const ReplicaEndpoint& standby) {
+             return is_on_same_machine(standby, learner.get_endpoint());
            });
   };
-  followers_.remove_spares(is_unusable, now);
+  followers_.remove_learners(is_unusable, now);
   if (std::ranges::none_of(followers_, [&](const Follower& follower) {
         return followers_.is_listed(follower) && follower.is_promotable() &&
                !follower.is_blocking();
@@ -229,7 +229,7 @@ void Reconfiguration::update_spares(TimePoint now) {
   const auto lacks_followers = [&](auto predicate) {
     return std::ranges::count_if(followers_, predicate) < state_.config.standby_count;
   };
-  if (state_.is_diverged || !lacks_followers(&Follower::is_fit)) {
+  if (state_.is_diverged || !lacks_followers(&Follower::is_eligible)) {
     return;
   }
   // The match is fully protected while a standby is merely leaving or lagging. With one standby
@@ -242,19 +242,20 @@ void Reconfiguration::update_spares(TimePoint now) {
   const bool uses_short_stagger = is_repair && state_.rank.get_load() < kMinSlowRepairLoad;
   if (is_urgent ||
       (uses_short_stagger ? short_stagger_ : long_stagger_).poll_delay_end(state_, now)) {
-    followers_.search_spare(candidate, now);
+    followers_.search_learner(candidate, now);
   }
 }
 
-// A spare must be able to give every fit standby the frames that it lacks, in case of a takeover.
-bool Reconfiguration::is_ready_spare(const Follower& follower, TimePoint now) const {
+// A learner must be able to give every eligible standby the frames that it lacks, in case of a
+// takeover.
+bool Reconfiguration::is_ready_learner(const Follower& follower, TimePoint now) const {
   const auto precedes_seed = [&](const Follower& other) {
-    return followers_.is_listed(other) && other.is_fit() &&
+    return followers_.is_listed(other) && other.is_eligible() &&
            other.get_progress().held_tick < follower.get_seed_tick();
   };
-  return !followers_.is_listed(follower) && is_usable_spare(follower) &&
+  return !followers_.is_listed(follower) && is_usable_learner(follower) &&
          follower.is_responsive_after_pause(now) &&
-         follower.get_progress().held_tick + state_.count_ticks(kMaxSpareLag) >=
+         follower.get_progress().held_tick + state_.count_ticks(kMaxLearnerLag) >=
              state_.replicated_tick &&
          std::ranges::none_of(followers_, precedes_seed);
 }
@@ -276,20 +277,20 @@ std::vector<ReplicaEndpoint> Reconfiguration::select_standbys(TimePoint now) con
     return followers_.is_listed(follower) && follower.is_promotable();
   };
 
-  // A spare displaces a working standby only once its disk and its game have proved to work, and
+  // A learner displaces a working standby only once its disk and its game have proved to work, and
   // it has the older events.
   const auto can_displace = [&](const Follower& follower) {
-    return is_ready_spare(follower, now) && follower.get_progress().durable_tick > 0 &&
+    return is_ready_learner(follower, now) && follower.get_progress().durable_tick > 0 &&
            !follower.get_progress().health.is_catching_up && !followers_.lacks_history(follower);
   };
-  const bool has_zone_spare = std::ranges::any_of(followers_, [&](const Follower& follower) {
+  const bool has_zone_learner = std::ranges::any_of(followers_, [&](const Follower& follower) {
     return can_displace(follower) && improves_zone_spread(state_.config, follower.get_endpoint());
   });
   const ReplicaEndpoint* const displaced =
-      has_zone_spare ? find_standby_in_shared_zone(state_.config) : nullptr;
+      has_zone_learner ? find_standby_in_shared_zone(state_.config) : nullptr;
 
   select([&](const Follower& follower) {
-    return followers_.is_listed(follower) && follower.is_fit() &&
+    return followers_.is_listed(follower) && follower.is_eligible() &&
            (displaced == nullptr || displaced->id != follower.get_id());
   });
   select(can_displace);
@@ -300,13 +301,13 @@ std::vector<ReplicaEndpoint> Reconfiguration::select_standbys(TimePoint now) con
   };
   select([&](const Follower& follower) {
     return is_promotable_standby(follower) && !follower.is_blocking() &&
-           (!follower.get_progress().health.is_leaving || awaits_replacement ||
+           (!follower.get_progress().health.is_draining || awaits_replacement ||
             std::ranges::all_of(selection, lacks_history));
   });
-  // An incomplete spare is listed only if the match is waiting for it.
+  // An incomplete learner is listed only if the match is waiting for it.
   select([&](const Follower& follower) {
     const StandbyHealth& health = follower.get_progress().health;
-    return is_ready_spare(follower, now) &&
+    return is_ready_learner(follower, now) &&
            (selection.empty() ||
             (!health.is_game_outdated && health.first_event <= state_.first_event));
   });
@@ -314,7 +315,7 @@ std::vector<ReplicaEndpoint> Reconfiguration::select_standbys(TimePoint now) con
     return selection.empty() && followers_.is_listed(follower) && !follower.is_lost();
   });
 
-  // Listed standbys keep their order, and spares follow.
+  // Listed standbys keep their order, and learners follow.
   const std::vector<ReplicaEndpoint>& listed = state_.config.standbys;
   std::ranges::stable_sort(selection, {}, [&](const ReplicaEndpoint& standby) {
     return std::ranges::find(listed, standby) - listed.begin();

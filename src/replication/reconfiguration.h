@@ -13,23 +13,23 @@ class Reconfiguration {
   Reconfiguration(ReplicaState& state, FollowerSet& followers)
       : state_(state), followers_(followers) {}
 
-  // Searches for spares, removes unusable ones, and proposes a better set of standbys if one exists
-  // and no proposal is pending.
+  // Searches for learners, removes unusable ones, and proposes a better set of standbys if one
+  // exists and no proposal is pending.
   void update(TimePoint now);
 
   // The standbys of the pending proposal, or of the one that waits for one of them to catch up.
   [[nodiscard]] std::span<const ReplicaEndpoint> get_next_standbys() const;
-  // See Replica::is_yielding.
-  [[nodiscard]] bool is_yielding() const;
+  // See Replica::is_stepping_down.
+  [[nodiscard]] bool is_stepping_down() const;
 
  private:
   void repair_shared_zone(TimePoint now);
   void retain_standby_as_witness(MatchConfig& proposal) const;
-  void update_spares(TimePoint now);
+  void update_learners(TimePoint now);
   [[nodiscard]] std::vector<ReplicaEndpoint> select_standbys(TimePoint now) const;
   [[nodiscard]] bool are_all_standbys_lost() const;
-  [[nodiscard]] bool is_usable_spare(const Follower& spare) const;
-  [[nodiscard]] bool is_ready_spare(const Follower& follower, TimePoint now) const;
+  [[nodiscard]] bool is_usable_learner(const Follower& learner) const;
+  [[nodiscard]] bool is_ready_learner(const Follower& follower, TimePoint now) const;
   [[nodiscard]] bool has_holder(std::span<const ReplicaEndpoint> standbys, Tick tick,
                                 TimePoint now) const;
   [[nodiscard]] TimePoint get_first_seal_time() const;

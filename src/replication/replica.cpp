@@ -61,8 +61,8 @@ void Replica::finish_game_load(Status status, TimePoint now) {
   implementation_->update(now);
 }
 
-void Replica::provide_seed(ReplicaId spare_id, Bytes seed, TimePoint now) {
-  implementation_->provide_seed(spare_id, std::move(seed));
+void Replica::provide_seed(ReplicaId learner_id, Bytes seed, TimePoint now) {
+  implementation_->provide_seed(learner_id, std::move(seed));
   implementation_->update(now);
 }
 
@@ -204,8 +204,8 @@ Tick Replica::get_acknowledged_tick(ReplicaId standby_id) const {
   return primary == nullptr ? 0 : primary->get_acknowledged_tick(standby_id);
 }
 
-void Replica::set_leaving(bool is_leaving, TimePoint now) {
-  if (std::exchange(implementation_->get_state().is_leaving, is_leaving) != is_leaving) {
+void Replica::set_draining(bool is_draining, TimePoint now) {
+  if (std::exchange(implementation_->get_state().is_draining, is_draining) != is_draining) {
     implementation_->report_and_update(now);
   }
 }
@@ -301,9 +301,9 @@ bool Replica::has_durable_standby(EventSequence first_event) const {
   return primary != nullptr && primary->has_durable_standby(first_event);
 }
 
-bool Replica::is_yielding() const {
+bool Replica::is_stepping_down() const {
   const Primary* const primary = implementation_->get_primary();
-  return primary != nullptr && primary->is_yielding();
+  return primary != nullptr && primary->is_stepping_down();
 }
 
 bool Replica::has_promotable_standby() const {

@@ -82,7 +82,7 @@ class Replica {
   // kDiscarded; one that has its seed needs `set_game_failed` as well.
   void finish_game_load(Status status, TimePoint now);
   // Answers ReplicaHost::create_seed.
-  void provide_seed(ReplicaId spare_id, Bytes seed, TimePoint now);
+  void provide_seed(ReplicaId learner_id, Bytes seed, TimePoint now);
   // Answers ReplicaHost::load_seed, and requires kEmpty. On success the simulated tick is that of
   // the seed; on failure the replica is discarded.
   void finish_seed_load(Status status, TimePoint now);
@@ -164,8 +164,8 @@ class Replica {
   // Moves this replica's duties elsewhere, for a drain or a full disk: a primary hands over, and a
   // standby is replaced. Ends in kDiscarded, unless the match has no other standby and no other
   // worker takes one. Passing false withdraws the request.
-  void set_leaving(bool is_leaving, TimePoint now);
-  // Has a fit primary exchange roles with one standby. Does nothing in another role.
+  void set_draining(bool is_draining, TimePoint now);
+  // Has an eligible primary exchange roles with one standby. Does nothing in another role.
   void request_handover(const HandoverRequest& request, TimePoint now);
   // Empty unless this is the primary.
   [[nodiscard]] std::vector<Successor> list_successors(TimePoint now) const;
@@ -201,7 +201,7 @@ class Replica {
   [[nodiscard]] Tick get_acknowledged_tick(ReplicaId standby_id) const;
 
   [[nodiscard]] ReplicaRole get_role() const;
-  // True while this replica or one of its spares loads the game, or a spare receives its seed.
+  // True while this replica or one of its learners loads the game, or a learner receives its seed.
   [[nodiscard]] bool is_loading_game() const;
   // True while it waits for the outcome of ReplicaHost::register_match.
   [[nodiscard]] bool is_registering() const;
@@ -231,8 +231,8 @@ class Replica {
   [[nodiscard]] bool has_promotable_standby() const;
   [[nodiscard]] std::vector<ReplicaEndpoint> list_promotable_standbys() const;
   // True for a primary whose standbys are sealed at its request, or because its frames do not reach
-  // them. Its worker may then host the candidate's spare, whose frames go in the other direction.
-  [[nodiscard]] bool is_yielding() const;
+  // them. Its worker may then host the candidate's learner, whose frames go in the other direction.
+  [[nodiscard]] bool is_stepping_down() const;
   // True on a primary if two members' disks have every saved event from `first_event` on.
   [[nodiscard]] bool has_durable_standby(EventSequence first_event) const;
 

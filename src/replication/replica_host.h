@@ -43,7 +43,7 @@ struct StandbyRequest {
   bool is_urgent = false;     // The match is stalled until it has the new replica.
   // False if the match has never had this many standbys. A cordoned node would otherwise get one of
   // every new match in a small cluster, and never stop.
-  bool accepts_last_resort = true;
+  bool allows_cordoned_workers = true;
   // The search fails unless a worker has room whose zone would spread the retained ones better.
   bool requires_better_zone = false;
 };
@@ -103,7 +103,7 @@ class ReplicaHost {
   // Returns true if `create_seed` is possible now. Otherwise the host calls the replica when it is.
   virtual bool request_seed_state() { return true; }
   // Captures a checkpoint at the simulated tick now, and passes it to Replica::provide_seed later.
-  virtual void create_seed(ReplicaId spare_id) = 0;
+  virtual void create_seed(ReplicaId learner_id) = 0;
   // Restores and journals the seed of `tick`, and then calls Replica::finish_seed_load. Called at
   // most once. The game may still be loading: see Replica::set_game_outdated.
   virtual void load_seed(Bytes seed, Tick tick) = 0;

@@ -38,7 +38,7 @@ void ReplicaState::retain_third_voter(MatchConfig& proposal, TimePoint now) {
     return;
   }
   for (const VoterMonitor::Peer& peer : channel.get_monitor().get_peers()) {
-    if (proposal.count_voters() == 2 && !peer.is_gone && peer.unanswered_since &&
+    if (proposal.count_voters() == 2 && !peer.is_terminated && peer.unanswered_since &&
         now - *peer.unanswered_since < kMaxRetainedSilence &&
         peer.endpoint.worker.machine != proposal.standbys.front().worker.machine) {
       proposal.witnesses.push_back(peer.endpoint);

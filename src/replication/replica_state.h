@@ -113,9 +113,9 @@ class ReplicaState {
   bool needs_restore = false;  // See Replica::set_needs_restore.
   bool is_tick_running = false;
   EventSequence first_event = 1;  // See Replica::set_first_event.
-  bool is_leaving = false;
-  bool requests_takeover = false;    // As a primary: see StreamMessage.
-  std::uint8_t probing_percent = 0;  // See StandbyHealth.
+  bool is_draining = false;
+  bool requests_takeover = false;                  // As a primary: see StreamMessage.
+  std::uint8_t probing_percent = 0;                // See StandbyHealth.
   TimePoint transfer_end_time = TimePoint::min();  // See Primary::announce_transfer.
   bool is_missing_clients = false;
   StandbyRank rank;

@@ -24,7 +24,7 @@ bool is_stalled_permanently(ReplicaState& state) {
     return peer != nullptr && peer->is_proven_gone;
   };
   const auto may_vote = [](const VoterMonitor::Peer& peer) { return !peer.is_proven_gone; };
-  // By rule P7, the last of two voters can still decide a record that lists this spare.
+  // By rule P7, the last of two voters can still decide a record that lists this learner.
   const bool may_decide_alone =
       state.config.count_voters() == 2 && std::ranges::any_of(monitor.get_peers(), may_vote);
   return state.revision == state.voter.get_record().revision && !may_decide_alone &&
@@ -144,9 +144,9 @@ bool RoleMachine::is_loading_game() const {
          (!state_.has_loaded_game || std::ranges::any_of(followers_, &Follower::is_preparing));
 }
 
-void RoleMachine::provide_seed(ReplicaId spare_id, Bytes seed) {
-  if (Follower* const spare = followers_.find(spare_id)) {
-    spare->send_seed(std::move(seed));
+void RoleMachine::provide_seed(ReplicaId learner_id, Bytes seed) {
+  if (Follower* const learner = followers_.find(learner_id)) {
+    learner->send_seed(std::move(seed));
   }
 }
 
@@ -259,7 +259,7 @@ RoleMachine::Empty* RoleMachine::accept_seeder(const ReplicaEndpoint& sender, Re
 
 void RoleMachine::send_seed_status(const ReplicaEndpoint& seeder) {
   using enum SeedStatus::Phase;
-  SeedStatus status{.phase = kSeeded, .is_leaving = state_.is_leaving};
+  SeedStatus status{.phase = kSeeded, .is_draining = state_.is_draining};
   if (const auto* const empty = std::get_if<Empty>(&role_)) {
     status.phase = state_.has_loaded_game ? kAwaitingSeed : kLoadingGame;
     status.load_status = empty->load_status;
@@ -289,8 +289,8 @@ void RoleMachine::handle_seed_chunk(const ReplicaEndpoint& sender, Revision revi
   }
 }
 
-// The seeder sends its configuration along, so a replica that is still a spare here is not listed
-// in it, and no other replica proposes to list a spare.
+// The seeder sends its configuration along, so a replica that is still a learner here is not listed
+// in it, and no other replica proposes to list a learner.
 void RoleMachine::handle_removal_notice(ReplicaId sender, Revision revision, TimePoint now) {
   const Seeder* const seeder = get_standby() != nullptr ? get_standby()->get_seeder() : nullptr;
   if (get_role() == ReplicaRole::kEmpty ||
@@ -302,7 +302,7 @@ void RoleMachine::handle_removal_notice(ReplicaId sender, Revision revision, Tim
 void RoleMachine::handle_gone(const std::function<bool(const ReplicaEndpoint&)>& predicate) {
   for (Follower& follower : followers_) {
     if (predicate(follower.get_endpoint())) {
-      follower.set_gone();
+      follower.set_terminated();
     }
   }
   Standby* const standby = get_standby();
@@ -360,7 +360,7 @@ bool RoleMachine::adopt_record(TimePoint now) {
   return true;
 }
 
-// Only its seeder proposes a spare, as a primary or at the revision at which it was a candidate.
+// Only its seeder proposes a learner, as a primary or at the revision at which it was a candidate.
 bool RoleMachine::may_be_listed_later() {
   const Seeder* const seeder = get_standby() != nullptr ? get_standby()->get_seeder() : nullptr;
   return seeder != nullptr && state_.config.phase == MatchPhase::kRunning &&

@@ -23,7 +23,7 @@ class RoleMachine : public VoterListener {
 
   void start_creation(const RecordIdentity& identity, const Bytes& extension, TimePoint now);
   void finish_game_load(Status status, TimePoint now);
-  void provide_seed(ReplicaId spare_id, Bytes seed);
+  void provide_seed(ReplicaId learner_id, Bytes seed);
   void finish_seed_load(Status status, TimePoint now);
   void handle_message(const WorkerEndpoint& worker, const ReplicaMessage& message, TimePoint now);
   void handle_voter_update(const VoterMessage* message, TimePoint now) override;

@@ -6,10 +6,10 @@ namespace tickwire::replication {
 namespace {
 
 // A standby whose unapplied log exceeds kMaxLogBytes and the frames of kMaxLogTime stops answering,
-// so that the primary removes it. A spare only stops accepting frames until it has applied more.
+// so that the primary removes it. A learner only stops accepting frames until it has applied more.
 constexpr std::size_t kMaxLogBytes = 2 * kMaxFrameBytes;
 constexpr Duration kMaxLogTime = 4s;
-constexpr Duration kSparePollInterval = 200ms;
+constexpr Duration kLearnerPollInterval = 200ms;
 // A creation's registration may take this long, and nobody plays yet.
 constexpr Duration kCreationStallTimeout = 2s;
 // The time that the first standby leaves the primary to record the end. The second waits twice as
@@ -21,10 +21,10 @@ constexpr int kNoticeCount = 10;      // The same.
 
 }  // namespace
 
-Standby::Standby(ReplicaState& state, FollowerSet& spares, std::optional<Seeder> seeder,
+Standby::Standby(ReplicaState& state, FollowerSet& learners, std::optional<Seeder> seeder,
                  TimePoint now)
     : state_(state),
-      spares_(spares),
+      learners_(learners),
       seeder_(std::move(seeder)),
       primary_(state.options.failure_timeout, now),
       replication_time_(now),
@@ -49,12 +49,12 @@ void Standby::handle_config(const MatchConfig& previous, TimePoint now) {
   takeover_.reset();
   first_config_.reset();
   is_takeover_requested_ = false;
-  spares_.clear(now);
-  // What a spare has heard from its seeder, such as silence, still applies.
+  learners_.clear(now);
+  // What a learner has heard from its seeder, such as silence, still applies.
   const ReplicaId monitored_id = seeder_ ? seeder_->endpoint.id : previous.primary.id;
   // A primary can also re-elect itself and exit before this replica learns of the new term.
   if (config.primary.id != monitored_id ||
-      (!seeder_ && config.term != previous.term && !primary_.is_gone())) {
+      (!seeder_ && config.term != previous.term && !primary_.is_terminated())) {
     primary_ = PrimaryMonitor(state_.options.failure_timeout, now);
   }
   if (config.has_member(state_.get_id())) {
@@ -168,13 +168,13 @@ AckMessage Standby::make_ack(Term term, TimePoint now) {
                      .is_catching_up = catch_up_.is_catching_up(),
                      .has_load_failed = state_.has_load_failed,
                      .first_event = state_.first_event,
-                     .is_leaving = state_.is_leaving,
+                     .is_draining = state_.is_draining,
                      .is_lagging = catch_up_.is_lagging() || has_slow_disk,
                      .has_slow_disk = has_slow_disk,
                      .probing_percent = state_.probing_percent,
                      .is_missing_clients = state_.is_missing_clients,
                      .has_slow_probes = state_.host.has_slow_probes(),
-.has_spare = spares_.size() > 0,
+                     .has_learner = learners_.size() > 0,
                      .rank = state_.rank}};
 }
 
@@ -231,7 +231,7 @@ void Standby::handle_stall_notice(ReplicaId sender, const StallNotice& notice, T
 
 void Standby::handle_replica_gone(ReplicaId id) {
   if (!seeder_ && id == state_.config.primary.id) {
-    primary_.set_gone();
+    primary_.set_terminated();
   }
   if (takeover_) {
     takeover_->handle_replica_gone(id);
@@ -255,24 +255,24 @@ void Standby::request_abort(AbortRequest request) {
   }
 }
 
-// A record that lists this spare may have been decided, or the seeder may have dropped it.
+// A record that lists this learner may have been decided, or the seeder may have dropped it.
 void Standby::poll_seeder(TimePoint now) {
-  spare_poll_time_ = now + kSparePollInterval;
-  state_.channel.poll_quorum(kSparePollInterval / 2, now);
+  learner_poll_time_ = now + kLearnerPollInterval;
+  state_.channel.poll_quorum(kLearnerPollInterval / 2, now);
   state_.send(seeder_->endpoint, TakeoverQuery{}, kAnyRevision);
   if (first_config_ && now >= get_suspicion_time()) {
     state_.register_match(*first_config_);
   }
 }
 
-// Otherwise a takeover waits for a spare or for the game, and the other standby cannot veto it.
+// Otherwise a takeover waits for a learner or for the game, and the other standby cannot veto it.
 bool Standby::is_takeover_cheap() const {
   return !seeder_ && state_.config.standbys.size() > 1 && !state_.is_diverged &&
          !state_.is_game_outdated && !state_.needs_restore && !catch_up_.is_catching_up();
 }
 
 bool Standby::has_lost_primary(TimePoint now) const {
-  return state_.is_sealed() || primary_.is_gone() || is_takeover_requested_ ||
+  return state_.is_sealed() || primary_.is_terminated() || is_takeover_requested_ ||
          now >= get_suspicion_time();
 }
 
@@ -291,11 +291,11 @@ void Standby::update(TimePoint now) {
     }
   } else if (has_lost_primary(now)) {
     if (!takeover_) {
-      takeover_.emplace(state_, spares_, now);
+      takeover_.emplace(state_, learners_, now);
     }
     takeover_->update(primary_, now);
-    for (Follower& spare : spares_) {
-      spare.update(!spare.get_progress().ack_time, now);
+    for (Follower& learner : learners_) {
+      learner.update(!learner.get_progress().ack_time, now);
     }
   } else {
     takeover_.reset();
@@ -318,11 +318,11 @@ void Standby::propose_end_if_overdue(TimePoint now) {
 
 TimePoint Standby::get_next_deadline() const {
   if (seeder_) {
-    // A seeder that hears nothing keeps sending, and cannot tell this spare that it is listed.
+    // A seeder that hears nothing keeps sending, and cannot tell this learner that it is listed.
     const TimePoint stall_time = replication_time_ +
                                  kStallTimeoutFactor * state_.options.failure_timeout +
                                  (seeder_->revision == 0 ? kCreationStallTimeout : 0s);
-    return std::max(std::min(get_suspicion_time(), stall_time), spare_poll_time_);
+    return std::max(std::min(get_suspicion_time(), stall_time), learner_poll_time_);
   }
   if (takeover_) {
     return takeover_->get_next_deadline();
@@ -335,7 +335,7 @@ TimePoint Standby::get_next_deadline() const {
 }
 
 bool Standby::is_abandoned(TimePoint now) const {
-  // Each stream message carries the seeder's record until this spare has acknowledged one.
+  // Each stream message carries the seeder's record until this learner has acknowledged one.
   const bool may_be_listed = state_.revision != 0 || (seeder_ && seeder_->revision == 0);
   return seeder_ &&
          now - primary_.get_message_time() >=

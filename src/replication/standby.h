@@ -18,7 +18,7 @@ struct Seeder {
 class Standby {
  public:
   // `seeder` is absent for a former primary. Both references must outlive the role.
-  Standby(ReplicaState& state, FollowerSet& spares, std::optional<Seeder> seeder, TimePoint now);
+  Standby(ReplicaState& state, FollowerSet& learners, std::optional<Seeder> seeder, TimePoint now);
 
   // Continues under `state.config`, which follows `previous`.
   void handle_config(const MatchConfig& previous, TimePoint now);
@@ -43,9 +43,9 @@ class Standby {
   // Returns TimePoint::min() if the primary is gone.
   [[nodiscard]] bool is_taking_over() const { return takeover_.has_value(); }
   [[nodiscard]] bool is_candidate() const { return takeover_ && takeover_->is_candidate(); }
-  // Returns the seeder while this replica is a spare, which no known revision has listed.
+  // Returns the seeder while this replica is a learner, which no known revision has listed.
   [[nodiscard]] const Seeder* get_seeder() const { return seeder_ ? &*seeder_ : nullptr; }
-  // True if this is a spare whose seeder has been silent for too long.
+  // True if this is a learner whose seeder has been silent for too long.
   [[nodiscard]] bool is_abandoned(TimePoint now) const;
 
  private:
@@ -62,7 +62,7 @@ class Standby {
   [[nodiscard]] TimePoint get_suspicion_time() const;
 
   ReplicaState& state_;
-  FollowerSet& spares_;
+  FollowerSet& learners_;
   std::optional<Seeder> seeder_;
   PrimaryMonitor primary_;
   TimePoint replication_time_;  // When `reported_replicated_tick_` last advanced.
@@ -77,7 +77,7 @@ class Standby {
   std::unique_ptr<MatchConfig> first_config_;      // From a CreationNotice.
   TimePoint update_time_;
   TimePoint end_saved_time_ = kNever;
-  TimePoint spare_poll_time_ = TimePoint::min();
+  TimePoint learner_poll_time_ = TimePoint::min();
 };
 
 }  // namespace tickwire::replication

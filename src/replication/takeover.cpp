@@ -14,17 +14,17 @@ constexpr Duration kMaxQueryInterval = 50ms;
 constexpr Duration kQuorumPollInterval = 200ms;
 constexpr Duration kMaxQuorumSilence = 1s;
 // The time that a standby leaves to the preferred one. It is longer while that one answers, because
-// it may be seeding a spare.
+// it may be seeding a learner.
 constexpr Duration kPreferenceDelay = 100ms;
 constexpr Duration kAnsweringPeerPreferenceDelay = 500ms;
 // The time in which a candidate tries to give a second replica the longest log.
-constexpr Duration kSpareTimeout = 300ms;
+constexpr Duration kLearnerTimeout = 300ms;
 
 }  // namespace
 
-Takeover::Takeover(ReplicaState& state, FollowerSet& spares, TimePoint now)
+Takeover::Takeover(ReplicaState& state, FollowerSet& learners, TimePoint now)
     : state_(state),
-      spares_(spares),
+      learners_(learners),
       selection_(state.config.standbys.front().id == state.get_id()),
       start_time_(now),
       query_time_(now),
@@ -60,9 +60,10 @@ void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
       state_.propose_abort(*abort, now);
     }
   } else if (has_sealed_all()) {
-    // A stalled primary's worker may be the only one left for a spare: see Replica::is_yielding.
-    if (!spares_.get_search_status().is_ok() && primary.get_message_time() > start_time_) {
-      spares_.remove_exclusion(state_.config.primary.worker.id);
+    // A stalled primary's worker may be the only one left for a learner: see
+    // Replica::is_stepping_down.
+    if (!learners_.get_search_status().is_ok() && primary.get_message_time() > start_time_) {
+      learners_.remove_exclusion(state_.config.primary.worker.id);
     }
     propose_if_ready(primary, now);
   }
@@ -78,7 +79,7 @@ void Takeover::update_peer_exclusion(TimePoint now) {
       std::max(peer->message_time, state_.pause_detector.get_grace_end());
   const Duration timeout =
       state_.options.failure_timeout / 2 + state_.channel.get_monitor().get_round_trip_time();
-  const bool is_excluded = (peer->is_gone || now - silence_start >= timeout) &&
+  const bool is_excluded = (peer->is_terminated || now - silence_start >= timeout) &&
                            !state_.is_diverged &&
                            state_.log.get_last_tick() >= state_.config.min_tick;
   if (is_excluded != excluded_peer_.has_value()) {
@@ -87,13 +88,13 @@ void Takeover::update_peer_exclusion(TimePoint now) {
       fetched_frames_.emplace(state_.log.get_last_position());
     }
     if (excluded_peer_) {
-      spares_.exclude_machine(excluded_peer_->endpoint.worker, now);
+      learners_.exclude_machine(excluded_peer_->endpoint.worker, now);
     }
   }
 }
 
 bool Takeover::is_peer_answering(TimePoint now) const {
-  return peer_ && !peer_->is_gone && now - peer_->message_time < kMaxQueryInterval;
+  return peer_ && !peer_->is_terminated && now - peer_->message_time < kMaxQueryInterval;
 }
 
 bool Takeover::can_seal(TimePoint now) const {
@@ -169,7 +170,7 @@ void Takeover::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePo
 
 void Takeover::handle_replica_gone(ReplicaId id) {
   if (std::optional<Peer>& peer = get_other_standby(); peer && id == peer->endpoint.id) {
-    peer->is_gone = true;
+    peer->is_terminated = true;
   }
 }
 
@@ -193,11 +194,11 @@ bool Takeover::can_lead() const {
   const bool has_all_frames = fetched_frames_->get_last_tick() >= get_longest_tick();
   return !state_.is_diverged && get_longest_tick() >= state_.config.min_tick &&
          (has_all_frames ||
-          (!peer_->is_gone && peer_->log->start_offset <= fetched_frames_->get_end_offset()));
+          (!peer_->is_terminated && peer_->log->start_offset <= fetched_frames_->get_end_offset()));
 }
 
 bool Takeover::can_peer_lead() const {
-  return peer_ && !peer_->is_gone && !peer_->log->is_diverged &&
+  return peer_ && !peer_->is_terminated && !peer_->log->is_diverged &&
          get_longest_tick() >= state_.config.min_tick &&
          state_.log.get_start().offset <= peer_->log->last_position.offset;
 }
@@ -236,9 +237,9 @@ void Takeover::propose_if_ready(const PrimaryMonitor& primary, TimePoint now) {
     proposal.standbys.push_back(peer_->endpoint);
   }
   if (!peer_ || peer_->log->last_position.tick < longest_tick) {
-    if (const Follower* const spare = prepare_spare(now)) {
-      proposal.standbys.push_back(spare->get_endpoint());
-    } else if (now < *spare_deadline_ || !peer_) {
+    if (const Follower* const learner = prepare_learner(now)) {
+      proposal.standbys.push_back(learner->get_endpoint());
+    } else if (now < *learner_deadline_ || !peer_) {
       return;  // A primary without any standby could release nothing, and would depose one that
                // may.
     }
@@ -248,22 +249,22 @@ void Takeover::propose_if_ready(const PrimaryMonitor& primary, TimePoint now) {
   }
 }
 
-// Returns a spare that holds this replica's log, or nullptr while there is none.
-const Follower* Takeover::prepare_spare(TimePoint now) {
-  if (!spare_deadline_) {
-    spare_deadline_ = now + kSpareTimeout;
-    spares_.exclude_machine(state_.config.primary.worker, now);
+// Returns a learner that holds this replica's log, or nullptr while there is none.
+const Follower* Takeover::prepare_learner(TimePoint now) {
+  if (!learner_deadline_) {
+    learner_deadline_ = now + kLearnerTimeout;
+    learners_.exclude_machine(state_.config.primary.worker, now);
   }
-  spares_.remove_spares([](const Follower& spare) { return !spare.is_working(); }, now);
-  if (spares_.size() == 0) {
-    spares_.search_spare(peer_ ? &peer_->endpoint : nullptr, now);
+  learners_.remove_learners([](const Follower& learner) { return !learner.is_healthy(); }, now);
+  if (learners_.size() == 0) {
+    learners_.search_learner(peer_ ? &peer_->endpoint : nullptr, now);
     return nullptr;
   }
-  Follower& spare = *spares_.begin();
+  Follower& learner = *learners_.begin();
   if (!peer_) {
-    spare.skip_game_load();
+    learner.skip_game_load();
   }
-  return spare.is_responsive_after_pause(now) ? &spare : nullptr;
+  return learner.is_responsive_after_pause(now) ? &learner : nullptr;
 }
 
 void Takeover::append_fetched_frames() {
@@ -279,12 +280,14 @@ bool Takeover::is_unreachable(TimePoint message_time, TimePoint now) const {
 
 std::optional<AbortRequest> Takeover::find_abort_reason(const PrimaryMonitor& primary,
                                                         TimePoint now) const {
-  if (!primary.is_gone() && !is_unreachable(primary.get_message_time(), now)) {
+  if (!primary.is_terminated() && !is_unreachable(primary.get_message_time(), now)) {
     return std::nullopt;
   }
-  const bool is_peer_lost = peer_ && (peer_->is_gone || is_unreachable(peer_->message_time, now));
+  const bool is_peer_lost =
+      peer_ && (peer_->is_terminated || is_unreachable(peer_->message_time, now));
   // A member that is only silent may be playing on the other side of a partition.
-  const bool depends_on_silence = !primary.is_gone() || (is_peer_lost && !peer_->is_gone);
+  const bool depends_on_silence =
+      !primary.is_terminated() || (is_peer_lost && !peer_->is_terminated);
   if (depends_on_silence &&
       !state_.channel.get_monitor().is_release_older_than(kUnreachableTimeout, now)) {
     return std::nullopt;

@@ -16,7 +16,7 @@ namespace tickwire::replication {
 class Takeover {
  public:
   // Both references must outlive the attempt.
-  Takeover(ReplicaState& state, FollowerSet& spares, TimePoint now);
+  Takeover(ReplicaState& state, FollowerSet& learners, TimePoint now);
 
   void update(const PrimaryMonitor& primary, TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const { return query_time_; }
@@ -46,7 +46,7 @@ class Takeover {
     ReplicaEndpoint endpoint;
     TimePoint message_time;
     bool has_lost_primary = false;
-    bool is_gone = false;
+    bool is_terminated = false;
     bool is_game_outdated = false;
     EventSequence first_event = 1;
     std::optional<SealedLog> log;
@@ -62,7 +62,7 @@ class Takeover {
   void update_selection(TimePoint now);
   void send_queries(TimePoint now);
   void propose_if_ready(const PrimaryMonitor& primary, TimePoint now);
-  [[nodiscard]] const Follower* prepare_spare(TimePoint now);
+  [[nodiscard]] const Follower* prepare_learner(TimePoint now);
   [[nodiscard]] bool has_sealed_all() const;
   [[nodiscard]] Tick get_longest_tick() const;
   [[nodiscard]] bool can_lead() const;
@@ -74,7 +74,7 @@ class Takeover {
   [[nodiscard]] bool is_unreachable(TimePoint message_time, TimePoint now) const;
 
   ReplicaState& state_;
-  FollowerSet& spares_;
+  FollowerSet& learners_;
   std::optional<Peer> peer_;
   std::optional<Peer> excluded_peer_;  // At most one of the two is set.
   CandidateSelection selection_;
@@ -86,7 +86,7 @@ class Takeover {
   TimePoint observation_start_;
   std::optional<FrameLog> fetched_frames_;  // Set once sealing has started.
   std::optional<TimePoint> sealed_all_time_;
-  std::optional<TimePoint> spare_deadline_;
+  std::optional<TimePoint> learner_deadline_;
 };
 
 }  // namespace tickwire::replication

@@ -12,7 +12,7 @@ constexpr std::size_t kMaxRetainedBytes = std::size_t{4} << 20;
 constexpr Duration kMaxRetainedTime = 30s;
 // Large frames are retained for this long, also beyond kMaxRetainedBytes.
 constexpr Duration kMinRetainedTime = 2s;
-constexpr std::size_t kMaxSpareBacklogBytes = std::size_t{256} << 20;
+constexpr std::size_t kMaxLearnerBacklogBytes = std::size_t{256} << 20;
 
 // Returns the newest tick that one of `standbys` has acknowledged, or under rule D4 all of them.
 Tick get_acknowledged_tick(const ReplicaState& state, const FollowerSet& followers,
@@ -45,12 +45,12 @@ Tick get_trim_tick(const ReplicaState& state, const FollowerSet& followers) {
          log.get_position(limit).offset - log.get_position(tick).offset > max_bytes) {
     ++tick;
   }
-  // The transfer of a large seed outlasts these limits, and its spare needs every later frame.
+  // The transfer of a large seed outlasts these limits, and its learner needs every later frame.
   for (const Follower& follower : followers) {
     const Tick held_tick = follower.get_progress().held_tick;
-    if (follower.has_log_position() && !followers.is_listed(follower) && follower.is_fit() &&
+    if (follower.has_log_position() && !followers.is_listed(follower) && follower.is_eligible() &&
         held_tick >= log.get_start().tick && held_tick < tick &&
-        log.get_end_offset() - log.get_position(held_tick).offset <= kMaxSpareBacklogBytes) {
+        log.get_end_offset() - log.get_position(held_tick).offset <= kMaxLearnerBacklogBytes) {
       tick = held_tick;
     }
   }

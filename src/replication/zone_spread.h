@@ -20,11 +20,11 @@ inline const ReplicaEndpoint* find_standby_in_shared_zone(const MatchConfig& con
   return nullptr;
 }
 
-// True if `config` would have one more zone, or one standby fewer in the primary's, with `spare`
+// True if `config` would have one more zone, or one standby fewer in the primary's, with `learner`
 // instead of the standby in a shared zone.
-inline bool improves_zone_spread(const MatchConfig& config, const ReplicaEndpoint& spare) {
+inline bool improves_zone_spread(const MatchConfig& config, const ReplicaEndpoint& learner) {
   const auto is_in_zone = [&](const ReplicaEndpoint& member) {
-    return member.worker.zone == spare.worker.zone;
+    return member.worker.zone == learner.worker.zone;
   };
   const ReplicaEndpoint* const displaced = find_standby_in_shared_zone(config);
   return displaced != nullptr && !is_in_zone(config.primary) &&

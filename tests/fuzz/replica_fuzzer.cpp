@@ -64,7 +64,7 @@ void run_step(FuzzedDataProvider& input, ReplicaCluster& cluster, int& message_c
       cluster.isolate_machine(machine, cluster.machines[machine].can_send);
       break;
     case 2:
-      cluster.set_leaving(machine, cluster.machines[machine].accepts_replicas);
+      cluster.set_draining(machine, cluster.machines[machine].accepts_replicas);
       break;
     case 3:
       corrupt_record(input, cluster);

@@ -48,8 +48,9 @@ class CostlyMatchTest : public ClusterTest {
   void set_tick_costs(const std::string& match_id) {
     const Duration cost = tick_costs.try_emplace(match_id, kLightTickCost).first->second;
     for (int index = 0; index < kNodeCount; ++index) {
-      const bool is_costly = match_id == costly_match_id || index == slow_node_index;
-      cluster->get_node(index).set_conditions({.extra_tick_cost = is_costly ? 18ms : cost});
+      const bool exceeds_step_budget = match_id == costly_match_id || index == slow_node_index;
+      cluster->get_node(index).set_conditions(
+          {.extra_tick_cost = exceeds_step_budget ? 18ms : cost});
     }
   }
 

@@ -124,7 +124,7 @@ TEST(ConsensusTest, ReplicasAloneReplaceAMajorityOfWitnesses) {
 TEST(ConsensusTest, LastOfTwoVotersDecidesOnlyWithAProof) {
   RunningMatch match({.machine_count = 3, .standby_count = 1});
   const int free_machine = match.get_witness_machine(0);
-  match.set_leaving(free_machine, true);
+  match.set_draining(free_machine, true);
   match.run_for(200ms);
   ASSERT_EQ(match.config.count_voters(), 2U);
   const MatchConfig previous = match.config;
@@ -133,7 +133,7 @@ TEST(ConsensusTest, LastOfTwoVotersDecidesOnlyWithAProof) {
   stranger.machine = "another-machine";
   match.kill_machine(standby_machine);
   match.get_primary().replica.handle_worker_successor(stranger.id, stranger, match.now);
-  match.set_leaving(free_machine, false);
+  match.set_draining(free_machine, false);
   match.run_for(5s);
   EXPECT_EQ(match.config, previous);
   match.restart_machine(standby_machine);
@@ -158,7 +158,7 @@ TEST(ConsensusTest, EndWaitsUntilEachEarlierRevisionHasASuccessorOnDisk) {
   const std::vector<VoterEndpoint> first_voters = match.config.list_voters();
   for (const VoterEndpoint& voter : first_voters) {
     match.machines[RunningMatch::get_machine(voter)].fsync_time = 1h;
-    match.set_leaving(RunningMatch::get_machine(voter), true);
+    match.set_draining(RunningMatch::get_machine(voter), true);
   }
   match.run_for(5s);
   match.final_tick = match.released.size() + 3;
@@ -171,7 +171,7 @@ TEST(WitnessTest, FailedOrDrainingWitnessIsReplacedWithoutAGap) {
     RunningMatch match({.machine_count = 6});
     const VoterId witness_id = match.config.witnesses.at(0).id;
     const int machine = match.get_witness_machine(0);
-    is_draining ? match.set_leaving(machine, true) : match.kill_machine(machine);
+    is_draining ? match.set_draining(machine, true) : match.kill_machine(machine);
     match.run_for(700ms);
     EXPECT_EQ(match.config.find_voter(witness_id), nullptr);
     EXPECT_EQ(match.config.count_voters(), 5U);

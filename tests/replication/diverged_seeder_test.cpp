@@ -6,7 +6,7 @@ namespace {
 
 using enum ReplicaEventKind;
 
-TEST(DivergedSeederTest, PrimaryThatDivergesInFetchedFramesDoesNotSeedItsSpare) {
+TEST(DivergedSeederTest, PrimaryThatDivergesInFetchedFramesDoesNotSeedItsLearner) {
   RunningMatch match;
   match.options.game_load_time = 40ms;
   const int winner_machine = match.get_standby_machine(0);
@@ -20,7 +20,7 @@ TEST(DivergedSeederTest, PrimaryThatDivergesInFetchedFramesDoesNotSeedItsSpare) 
   ASSERT_EQ(match.get_primary_machine(), winner_machine);
   ASSERT_TRUE(match.wait_for_event(kReconfigurationStarted));
 
-  // The spare finishes its load before the handover commits.
+  // The learner finishes its load before the handover commits.
   match.vote_delay = 50ms;
   winner.is_simulating = winner.diverges = true;
   ASSERT_TRUE(match.wait_for_event(kPrimaryChanged)) << match.describe_state();

@@ -101,8 +101,8 @@ void inject_machine_fault(ReplicaCluster& cluster, bool may_kill, Duration durat
       set_until_undone(machine.extra_delay, duration / 8, Duration());
       break;
     default:
-      cluster.set_leaving(index, true);
-      cluster.schedule(duration, [&cluster, index] { cluster.set_leaving(index, false); });
+      cluster.set_draining(index, true);
+      cluster.schedule(duration, [&cluster, index] { cluster.set_draining(index, false); });
   }
 }
 
@@ -178,7 +178,7 @@ TEST_P(RandomizedReplicationTest, MatchRecoversOrFinishesAndLeaksNoReplicaUnderA
       ASSERT_TRUE(cluster.run_until(
           [&] { return cluster.recover_outcome(1) != MatchPhase::kUnresolved; }, 1s))
           << cluster.describe_state();
-      cluster.run_for(60s);  // For spares, which no record lists.
+      cluster.run_for(60s);  // For learners, which no record lists.
     }
     ASSERT_TRUE(
         cluster.run_until([&] { return cluster.is_steady() || cluster.hosts.empty(); }, 15s))

@@ -46,7 +46,7 @@ TEST(ReconfigurationTest, StoppedStandbyIsReplacedWithoutAGapAndDiscardsItselfWh
   EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
 }
 
-TEST(ReconfigurationTest, SilentStandbyIsRemovedEvenWithoutASpareSoThatATakeoverCanSucceed) {
+TEST(ReconfigurationTest, SilentStandbyIsRemovedEvenWithoutALearnerSoThatATakeoverCanSucceed) {
   RunningMatch match({.machine_count = 3});
   match.kill_machine(2);
   match.run_for(150ms);
@@ -131,15 +131,15 @@ TEST(ReconfigurationTest, LeavingStandbyIsReplacedByOneThatIsTicksAway) {
   RunningMatch match({.machine_count = 3, .standby_count = 1});
   const int machine = match.get_standby_machine(0);
   match.machines[3 - machine].extra_delay = 40ms;
-  match.set_leaving(machine, true);
+  match.set_draining(machine, true);
   match.run_for(1s);
   EXPECT_EQ(match.get_standby_machine(0), 3 - machine);
 }
 
 TEST(ReconfigurationTest, LeavingStandbyWithoutAReplacementStaysOnlyIfItIsTheLastOne) {
   RunningMatch match({.machine_count = 3});
-  match.set_leaving(1, true);
-  match.set_leaving(2, true);
+  match.set_draining(1, true);
+  match.set_draining(2, true);
   match.run_for(1s);
   EXPECT_EQ(match.config.standbys.size(), 1);
   EXPECT_EQ(match.hosts.size(), 2);
@@ -204,7 +204,7 @@ TEST(HandoverTest, LeavingPrimaryHandsOverWithinATickAndIsThenReplaced) {
     match.get_standby(0).replica.set_rank(StandbyRank::of_load(0.5));
     match.run_for(20ms);
     const ReplicaId successor = match.config.standbys.back().id;
-    match.set_leaving(0, true);
+    match.set_draining(0, true);
     match.run_for(1s);
     EXPECT_TRUE(match.is_steady());
     EXPECT_EQ(match.config.primary.id, successor);
@@ -244,7 +244,7 @@ TEST(HandoverTest, MovesOfOneDrainAreSpreadOverTime) {
   std::set<std::size_t> seeding_ticks;
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     RunningMatch match({.seed = seed});
-    match.set_leaving(0, true);
+    match.set_draining(0, true);
     ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
     handover_ticks.insert(match.config.min_tick);
     ASSERT_TRUE(match.wait_for_event(kReconfigurationStarted));
@@ -260,7 +260,7 @@ TEST(HandoverTest, HandoversSplitBetweenStandbysOfEqualLoad) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     RunningMatch match({.seed = seed});
     const ReplicaId first_standby = match.config.standbys[0].id;
-    match.set_leaving(0, true);
+    match.set_draining(0, true);
     ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
     first_standby_count += match.config.primary.id == first_standby ? 1 : 0;
   }
@@ -269,7 +269,7 @@ TEST(HandoverTest, HandoversSplitBetweenStandbysOfEqualLoad) {
 
 TEST(HandoverTest, NewPrimaryRunsATickAndWaitsForClientsBeforeItHandsOver) {
   RunningMatch match({.standby_count = 1});
-  match.set_leaving(match.get_standby_machine(0), true);
+  match.set_draining(match.get_standby_machine(0), true);
   match.kill_machine(0);
   ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
   const Tick inherited_tick = match.config.min_tick;
@@ -284,7 +284,7 @@ TEST(HandoverTest, LeavingPrimaryPrefersTheStandbyThatHasAllClients) {
   match.get_standby(0).replica.set_missing_clients(true);
   match.get_standby(1).replica.set_rank(StandbyRank::of_load(0.3));
   match.run_for(20ms);
-  match.set_leaving(0, true);
+  match.set_draining(0, true);
   ASSERT_TRUE(match.wait_for_event(kPrimaryChanged, 400ms));
   EXPECT_EQ(match.config.primary.id, successor);
 }
@@ -295,7 +295,7 @@ TEST(HandoverTest, LeavingPrimaryWaitsALimitedTimeForClientsOrAQuickQuorum) {
     match.get_standby(0).replica.set_missing_clients(!is_quorum_slow);
     match.vote_delay = is_quorum_slow ? 60ms : 0ms;
     match.run_for(20ms);
-    match.set_leaving(0, true);
+    match.set_draining(0, true);
     EXPECT_FALSE(match.wait_for_event(kHandoverStarted, 650ms));
     EXPECT_TRUE(match.wait_for_event(kHandoverStarted, 150ms));
     EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 150ms));
@@ -308,7 +308,7 @@ TEST(HandoverTest, UnsavedEventsWaitForTheSuccessorsClientsButNotForAQuickQuorum
   match.vote_delay = 60ms;
   match.get_standby(0).replica.set_missing_clients(true);
   match.run_for(20ms);
-  match.set_leaving(0, true);
+  match.set_draining(0, true);
   EXPECT_FALSE(match.wait_for_event(kHandoverStarted, 400ms));
   match.get_standby(0).replica.set_missing_clients(false);
   EXPECT_TRUE(match.wait_for_event(kHandoverStarted, 150ms));
@@ -329,7 +329,7 @@ TEST(HandoverTest, RequestedHandoverStartsOnlyOnceTheSuccessorHasAllClients) {
 TEST(HandoverTest, PrimaryKeepsTickingWithoutAQuorum) {
   RunningMatch match;
   match.can_vote = false;
-  match.set_leaving(0, true);
+  match.set_draining(0, true);
   match.run_for(3s);
   EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
   match.can_vote = true;
@@ -338,11 +338,11 @@ TEST(HandoverTest, PrimaryKeepsTickingWithoutAQuorum) {
 
 TEST(HandoverTest, PrimaryDoesNotTickWhileItsProposalMayStillCommit) {
   RunningMatch match({.event_probability = 0});
-  match.set_leaving(0, true);
+  match.set_draining(0, true);
   ASSERT_TRUE(match.wait_for_event(kHandoverStarted));
   match.can_vote = false;
   const std::size_t tick_count = match.get_primary().history.size();
-  match.set_leaving(0, false);
+  match.set_draining(0, false);
   match.run_for(2s);
   EXPECT_EQ(match.get_primary().history.size(), tick_count);
 }
@@ -353,7 +353,7 @@ TEST(HandoverTest, PrimaryResumesIfItsSuccessorDiesBeforeTheProposal) {
   match.get_standby(0).is_simulating = false;
   match.get_standby(1).replica.set_rank(StandbyRank::of_load(0.5));
   match.run_for(50ms);
-  match.set_leaving(0, true);
+  match.set_draining(0, true);
   ASSERT_TRUE(match.wait_for_event(kHandoverStarted));
   match.kill_machine(match.get_standby_machine(0));
   match.run_for(1s);
@@ -365,7 +365,7 @@ TEST(HandoverTest, PrimaryResumesIfItsSuccessorDiesBeforeTheProposal) {
 TEST(HandoverTest, MatchThatIsCreatedOnALeavingWorkerMovesAway) {
   ReplicaCluster cluster({});
   cluster.create_match();
-  cluster.set_leaving(0, true);
+  cluster.set_draining(0, true);
   cluster.run_for(1s);
   EXPECT_TRUE(cluster.is_steady()) << cluster.describe_state();
   EXPECT_EQ(cluster.config.term, 2);

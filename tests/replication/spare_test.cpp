@@ -1,4 +1,4 @@
-// Spares that are lost while they load, or that need long for their seed.
+// Learners that are lost while they load, or that need long for their seed.
 #include "replication/messages.h"
 #include "replication/replica_fixture.h"
 
@@ -8,56 +8,56 @@ namespace {
 using enum ReplicaEventKind;
 
 // Returns a replica that the record does not list, or nullptr.
-ReplicaCluster::Host* find_spare(ReplicaCluster& match) {
-  const auto spare = std::ranges::find_if(
+ReplicaCluster::Host* find_learner(ReplicaCluster& match) {
+  const auto learner = std::ranges::find_if(
       match.hosts, [&](const auto& entry) { return !match.config.has_member(entry.first); });
-  return spare == match.hosts.end() ? nullptr : spare->second.get();
+  return learner == match.hosts.end() ? nullptr : learner->second.get();
 }
 
-// Calls `disturb` with the machine of each new spare, 20 ms into its load. Returns their number.
-int disturb_spares(RunningMatch& match, Duration duration,
-                   const std::function<void(int machine)>& disturb) {
-  std::set<ReplicaId> spare_ids;
+// Calls `disturb` with the machine of each new learner, 20 ms into its load. Returns their number.
+int disturb_learners(RunningMatch& match, Duration duration,
+                     const std::function<void(int machine)>& disturb) {
+  std::set<ReplicaId> learner_ids;
   match.run_until(
       [&] {
         for (const auto& [id, host] : match.hosts) {
-          if (!match.config.has_member(id) && spare_ids.insert(id).second) {
+          if (!match.config.has_member(id) && learner_ids.insert(id).second) {
             match.schedule(20ms, [disturb, machine = host->machine] { disturb(machine); });
           }
         }
         return false;
       },
       duration);
-  return static_cast<int>(spare_ids.size());
+  return static_cast<int>(learner_ids.size());
 }
 
-TEST(SpareTest, AcknowledgementFromBeforeAPauseOfThePrimaryListsNoSpare) {
+TEST(LearnerTest, AcknowledgementFromBeforeAPauseOfThePrimaryListsNoLearner) {
   RunningMatch match({.standby_count = 1});
-  ReplicaId spare_id = 0;
+  ReplicaId learner_id = 0;
   match.message_hook = [&](const ReplicaCluster::Host& sender, const ReplicaEndpoint&,
                            Bytes& bytes) {
     replication::ReplicaMessage message;
-    if (spare_id == 0 && !match.config.has_member(sender.endpoint.id) &&
+    if (learner_id == 0 && !match.config.has_member(sender.endpoint.id) &&
         replication::decode_message(bytes, message) &&
         std::holds_alternative<replication::AckMessage>(message.body)) {
-      spare_id = sender.endpoint.id;
+      learner_id = sender.endpoint.id;
       match.machines[match.get_primary_machine()].resume_time = match.now + 5s;
       match.schedule(1s, [&match, machine = sender.machine] { match.kill_machine(machine); });
     }
     return true;
   };
   match.kill_machine(match.get_standby_machine(0));
-  EXPECT_FALSE(match.run_until([&] { return match.config.has_member(spare_id); }, 7s));
-  EXPECT_NE(spare_id, 0U);
+  EXPECT_FALSE(match.run_until([&] { return match.config.has_member(learner_id); }, 7s));
+  EXPECT_NE(learner_id, 0U);
   EXPECT_TRUE(match.is_steady());
 }
 
-TEST(SpareTest, StandbyIsReplacedAfterUnrelatedFailuresOfThreeLoadingSpares) {
+TEST(LearnerTest, StandbyIsReplacedAfterUnrelatedFailuresOfThreeLoadingLearners) {
   RunningMatch match({.machine_count = 10});
   match.options.game_load_time = 1s;
   match.kill_machine(match.get_standby_machine(0));
   int kill_count = 0;
-  disturb_spares(match, 5s, [&](int machine) {
+  disturb_learners(match, 5s, [&](int machine) {
     if (kill_count < 3) {
       ++kill_count;
       match.kill_machine(machine);
@@ -67,11 +67,11 @@ TEST(SpareTest, StandbyIsReplacedAfterUnrelatedFailuresOfThreeLoadingSpares) {
   EXPECT_TRUE(match.is_steady());
 }
 
-TEST(SpareTest, StandbyIsReplacedAfterItsSparesWereCutOff) {
+TEST(LearnerTest, StandbyIsReplacedAfterItsLearnersWereCutOff) {
   RunningMatch match({.machine_count = 10});
   match.options.game_load_time = 1s;
   match.kill_machine(match.get_standby_machine(0));
-  ASSERT_GE(disturb_spares(match, 5s, [&](int machine) { match.isolate_machine(machine, true); }),
+  ASSERT_GE(disturb_learners(match, 5s, [&](int machine) { match.isolate_machine(machine, true); }),
             3);
   for (int machine = 0; machine < match.options.machine_count; ++machine) {
     match.isolate_machine(machine, false);
@@ -81,27 +81,27 @@ TEST(SpareTest, StandbyIsReplacedAfterItsSparesWereCutOff) {
 
 class SlowSeedTest : public testing::Test {
  protected:
-  // Starts the replacement of a standby. With the delay of the spare's link, a seed of 1 MiB takes
-  // about 0.3 s.
+  // Starts the replacement of a standby. With the delay of the learner's link, a seed of 1 MiB
+  // takes about 0.3 s.
   void start_replacement(std::size_t seed_bytes) {
     match.options.seed_padding_bytes = seed_bytes;
     for (int machine = 0; machine < match.options.machine_count; ++machine) {
       match.machines[machine].extra_delay = match.has_member_on(machine) ? 0ms : 30ms;
     }
     match.kill_machine(match.get_standby_machine(0));
-    ASSERT_TRUE(match.run_until([&] { return find_spare(match) != nullptr; }, 1s));
-    spare_id = find_spare(match)->endpoint.id;
+    ASSERT_TRUE(match.run_until([&] { return find_learner(match) != nullptr; }, 1s));
+    learner_id = find_learner(match)->endpoint.id;
   }
 
   bool wait_for_listing(Duration timeout) {
-    return match.run_until([&] { return match.config.has_member(spare_id); }, timeout);
+    return match.run_until([&] { return match.config.has_member(learner_id); }, timeout);
   }
 
   RunningMatch match;
-  ReplicaId spare_id = 0;
+  ReplicaId learner_id = 0;
 };
 
-TEST_F(SlowSeedTest, SpareIsListedAfterATransferOfSeveralSeconds) {
+TEST_F(SlowSeedTest, LearnerIsListedAfterATransferOfSeveralSeconds) {
   start_replacement(std::size_t{6} << 20);
   EXPECT_FALSE(wait_for_listing(1500ms));
   EXPECT_TRUE(wait_for_listing(3s)) << match.describe_state();
@@ -114,34 +114,34 @@ TEST_F(SlowSeedTest, PrimaryKeepsLargeFramesForTheWholeTransfer) {
   EXPECT_TRUE(wait_for_listing(3s)) << match.describe_state();
 }
 
-TEST_F(SlowSeedTest, SpareSurvivesAStallOfItsWorker) {
+TEST_F(SlowSeedTest, LearnerSurvivesAStallOfItsWorker) {
   start_replacement(std::size_t{1} << 20);
   match.run_for(200ms);
-  match.pause_machine(match.find_host(spare_id)->machine, 400ms);
+  match.pause_machine(match.find_host(learner_id)->machine, 400ms);
   EXPECT_TRUE(wait_for_listing(2s)) << match.describe_state();
 }
 
-TEST(SpareTest, SpareThatDoesNotCatchUpIsDismissed) {
+TEST(LearnerTest, LearnerThatDoesNotCatchUpIsDismissed) {
   RunningMatch match;
-  match.set_leaving(match.get_standby_machine(0), true);
-  ASSERT_TRUE(match.run_until([&] { return find_spare(match) != nullptr; }, 1s));
-  find_spare(match)->is_simulating = false;
-  const ReplicaId spare_id = find_spare(match)->endpoint.id;
+  match.set_draining(match.get_standby_machine(0), true);
+  ASSERT_TRUE(match.run_until([&] { return find_learner(match) != nullptr; }, 1s));
+  find_learner(match)->is_simulating = false;
+  const ReplicaId learner_id = find_learner(match)->endpoint.id;
   ASSERT_TRUE(match.run_until(
-      [&] { return match.find_host(spare_id) == nullptr || match.config.has_member(spare_id); },
+      [&] { return match.find_host(learner_id) == nullptr || match.config.has_member(learner_id); },
       4s));
-  EXPECT_FALSE(match.config.has_member(spare_id));
+  EXPECT_FALSE(match.config.has_member(learner_id));
   EXPECT_TRUE(match.wait_until_steady(2s));
 }
 
-TEST(SpareTest, CreationWaitsForASeedThatTakesSeveralSeconds) {
+TEST(LearnerTest, CreationWaitsForASeedThatTakesSeveralSeconds) {
   ReplicaCluster match({.link_delay = 20ms, .seed_padding_bytes = std::size_t{10} << 20});
   match.create_match();
   EXPECT_FALSE(match.run_until([&] { return match.is_steady(); }, 3500ms));
   EXPECT_TRUE(match.run_until([&] { return match.is_steady(); }, 3s)) << match.describe_state();
 }
 
-TEST(SpareTest, CreationKeepsASpareWhoseWorkerStallsDuringTheSeed) {
+TEST(LearnerTest, CreationKeepsALearnerWhoseWorkerStallsDuringTheSeed) {
   ReplicaCluster match({.standby_count = 1, .seed_padding_bytes = std::size_t{4} << 20});
   match.create_match();
   match.run_for(50ms);

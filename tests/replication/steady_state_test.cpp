@@ -257,7 +257,7 @@ TEST(WatermarkTest, PrimaryWithoutAcknowledgementsReleasesNothingAndStopsTicking
   EXPECT_EQ(match.count_events(ReplicaEventKind::kNoPromotableStandby), 1);
 }
 
-TEST(WatermarkTest, PrimaryThatOnlyASpareAnswersStopsTickingAfterHalfASecond) {
+TEST(WatermarkTest, PrimaryThatOnlyALearnerAnswersStopsTickingAfterHalfASecond) {
   RunningMatch match({.standby_count = 1});
   match.can_vote = false;
   match.run_for(5ms);

@@ -72,7 +72,7 @@ TEST(TakeoverTest, ShorterLogLeadsWithTheFramesOfTheLongerOne) {
   EXPECT_TRUE(std::equal(released.begin(), released.end(), match.get_primary().history.begin()));
 }
 
-TEST(TakeoverTest, LongerLogLeadsWithASeededSpareIfTheShorterOneDoesNotAct) {
+TEST(TakeoverTest, LongerLogLeadsWithASeededLearnerIfTheShorterOneDoesNotAct) {
   RunningMatch match;
   const ReplicaId longer_standby = match.config.standbys[0].id;
   match.machines[match.get_standby_machine(1)].can_reach_voters = false;
@@ -81,14 +81,14 @@ TEST(TakeoverTest, LongerLogLeadsWithASeededSpareIfTheShorterOneDoesNotAct) {
   EXPECT_EQ(match.config.primary.id, longer_standby);
   EXPECT_EQ(match.get_standby(1).history.size(), match.config.min_tick);
 
-  // The spare is why the match survives the new primary too.
+  // The learner is why the match survives the new primary too.
   match.kill_machine(match.get_primary_machine());
   match.run_for(1s);
   EXPECT_EQ(match.config.term, 3);
   EXPECT_TRUE(match.is_steady()) << match.describe_state();
 }
 
-TEST(TakeoverTest, CandidateProceedsWithoutASpareAndItsDeathThenAbortsTheMatch) {
+TEST(TakeoverTest, CandidateProceedsWithoutALearnerAndItsDeathThenAbortsTheMatch) {
   RunningMatch match({.machine_count = 3});
   const int shorter_machine = match.get_standby_machine(1);
   match.machines[shorter_machine].can_reach_voters = false;
@@ -115,7 +115,7 @@ TEST(TakeoverTest, OneOfTwoStandbysThatBothProposeWinsAndTheOtherFollows) {
   EXPECT_TRUE(match.discard_reasons.empty());
 }
 
-TEST(TakeoverTest, SingleStandbySeedsASpareBeforeItLeads) {
+TEST(TakeoverTest, SingleStandbySeedsALearnerBeforeItLeads) {
   RunningMatch match({.standby_count = 1});
   match.kill_machine(0);
   ASSERT_TRUE(match.run_until([&] { return match.config.term == 2; }, 150ms));
@@ -181,7 +181,7 @@ TEST(TakeoverTest, CrashOfTheGameHandsOverWithoutATimeoutAndReachesEverySuccesso
   EXPECT_EQ(read_game_crashes(match.get_primary().replica.get_config()), crashes);
 }
 
-TEST(TakeoverTest, CrashOfTheGameReachesASpareThatDoesNotKnowThatItIsListed) {
+TEST(TakeoverTest, CrashOfTheGameReachesALearnerThatDoesNotKnowThatItIsListed) {
   RunningMatch match({.standby_count = 1});
   const ReplicaId old_standby = match.config.standbys[0].id;
   match.kill_machine(match.get_standby_machine(0));

@@ -80,7 +80,7 @@ TEST(ThrottledPrimaryTest, PrimaryStallsOnlyIfItsBacklogGrows) {
   }
 }
 
-TEST(ThrottledPrimaryTest, ReelectionsDoNotKeepRestartingTheLoadOfTheCandidatesSpare) {
+TEST(ThrottledPrimaryTest, ReelectionsDoNotKeepRestartingTheLoadOfTheCandidatesLearner) {
   RunningMatch match({.standby_count = 1});
   match.options.game_load_time = 600ms;
   throttle_frames(match, 0);
@@ -88,7 +88,7 @@ TEST(ThrottledPrimaryTest, ReelectionsDoNotKeepRestartingTheLoadOfTheCandidatesS
   EXPECT_LE(match.config.term, 3);
 }
 
-TEST(ThrottledPrimaryTest, CandidateMayFindItsSpareOnlyAfterALongQueueHasDrained) {
+TEST(ThrottledPrimaryTest, CandidateMayFindItsLearnerOnlyAfterALongQueueHasDrained) {
   RunningMatch match({.machine_count = 3, .standby_count = 1});
   TestMachine& free_machine = match.machines[3 - match.get_standby_machine(0)];
   free_machine.accepts_replicas = match.machines[0].accepts_replicas = false;
@@ -100,7 +100,7 @@ TEST(ThrottledPrimaryTest, CandidateMayFindItsSpareOnlyAfterALongQueueHasDrained
   EXPECT_EQ(match.config.term, 2);
 }
 
-// The answers of the candidate's spare wait in the queue of the primary's link.
+// The answers of the candidate's learner wait in the queue of the primary's link.
 TEST(ThrottledPrimaryKnownIssueTest, PlayResumesOnTwoMachinesBehindALongQueue) {
   const auto resumes_in_time = [](Duration queue_delay) {
     RunningMatch match({.machine_count = 2, .standby_count = 1});
@@ -114,7 +114,7 @@ TEST(ThrottledPrimaryKnownIssueTest, PlayResumesOnTwoMachinesBehindALongQueue) {
   expect_known_failure([&] { EXPECT_TRUE(has_resumed); });
 }
 
-// That seed would cross the link over which the candidate's spare has to answer.
+// That seed would cross the link over which the candidate's learner has to answer.
 TEST(ThrottledPrimaryTest, YieldingPrimarySeedsNoOtherWorkerOfTheCandidatesMachine) {
   RunningMatch match({.machine_count = 3, .standby_count = 1});
   match.machines[3 - match.get_standby_machine(0)].worker.machine =
@@ -155,8 +155,8 @@ TEST(ThrottledStandbyTest, OnlyStandbyThatReceivesFramesTooSlowlyIsReplaced) {
   }
 }
 
-// The standby seals before the primary has replaced it, and starts a spare of its own.
-TEST(ThrottledStandbyTest, PrimaryWithAReadySpareDoesNotWaitForTheSeedOfItsSealedStandby) {
+// The standby seals before the primary has replaced it, and starts a learner of its own.
+TEST(ThrottledStandbyTest, PrimaryWithAReadyLearnerDoesNotWaitForTheSeedOfItsSealedStandby) {
   for (const double share : {0.0, 0.5, 0.8}) {
     RunningMatch match({.machine_count = 3, .standby_count = 1});
     const ReplicaId standby_id = match.config.standbys[0].id;
@@ -195,7 +195,7 @@ TEST(ThrottledStandbyKnownIssueTest, PlayContinuesIfNoMachineCanReplaceTheStandb
 TEST(ThrottledPrimaryTest, PrimaryThatClientsDoNotHearHandsOverToALeavingStandbyToo) {
   RunningMatch match({.machine_count = 2, .standby_count = 1});
   const ReplicaId standby_id = match.config.standbys[0].id;
-  match.set_leaving(match.get_standby_machine(0), true);
+  match.set_draining(match.get_standby_machine(0), true);
   match.run_for(1s);
   match.get_standby(0).replica.set_probing_share(1);
   ASSERT_TRUE(match.wait_for_event(kPrimaryChanged, 600ms)) << match.describe_state();

@@ -103,7 +103,7 @@ TEST_F(VoterTest, LinksNoRevisionBeforeItsFirst) {
 // Record 1 has five voters: the primary 1, the standby 2, and the witnesses 3, 4 and 5.
 class BallotTest : public VoterTest {
  protected:
-  // The voter replaces the standby, or else is a spare.
+  // The voter replaces the standby, or else is a learner.
   void start_channel(bool is_standby) {
     config.standby_count = 2;
     config.standbys = {{is_standby ? kVoterId : 2, {.machine = "2"}}};
@@ -162,7 +162,7 @@ TEST_F(BallotTest, AcceptancesOfAnEarlierBallotDecideNothing) {
   EXPECT_EQ(voter.get_record().revision, 2U);
 }
 
-TEST_F(BallotTest, SpareNeedsAQuorumThatHasAcceptedOneBallot) {
+TEST_F(BallotTest, LearnerNeedsAQuorumThatHasAcceptedOneBallot) {
   start_channel(/*is_standby=*/false);
   const auto report_acceptance = [&](VoterId sender, Ballot ballot) {
     deliver_reply(sender, VoterStatus{.accepted_request = AcceptRequest{ballot, make_value(1)}});

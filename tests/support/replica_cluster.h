@@ -96,11 +96,11 @@ class ReplicaCluster {
     void find_standby(const StandbyRequest& request, StandbyCallback callback) override {
       cluster.find_standby(*this, request, std::move(callback));
     }
-    void create_seed(ReplicaId spare_id) override {
+    void create_seed(ReplicaId learner_id) override {
       Bytes seed = serialize(History(history.begin(), history.begin() + simulated_tick));
       seed.resize(seed.size() + cluster.options.seed_padding_bytes);
-      cluster.run_on_host(endpoint.id, cluster.options.link_delay, [spare_id, seed](Host& host) {
-        host.replica.provide_seed(spare_id, seed, host.cluster.now);
+      cluster.run_on_host(endpoint.id, cluster.options.link_delay, [learner_id, seed](Host& host) {
+        host.replica.provide_seed(learner_id, seed, host.cluster.now);
       });
     }
     void load_seed(Bytes seed, Tick tick) override {
@@ -274,20 +274,20 @@ class ReplicaCluster {
     machines[machine].can_send = machines[machine].can_receive = !is_isolated;
   }
 
-  void set_leaving(int machine, bool is_leaving) {
-    machines[machine].accepts_replicas = !is_leaving;
-    if (std::exchange(machines[machine].is_draining, is_leaving) != is_leaving) {
-      zone_sizes[machines[machine].worker.zone] += is_leaving ? -1 : 1;
+  void set_draining(int machine, bool is_draining) {
+    machines[machine].accepts_replicas = !is_draining;
+    if (std::exchange(machines[machine].is_draining, is_draining) != is_draining) {
+      zone_sizes[machines[machine].worker.zone] += is_draining ? -1 : 1;
     }
     for (const auto& [id, hosted] : voters) {
       if (hosted->machine == machine) {
-        hosted->voter.set_draining(is_leaving);
+        hosted->voter.set_draining(is_draining);
       }
     }
     for (const auto& [id, host] : hosts) {
       if (host->machine == machine) {
         run_on_host(id, 0s,
-                    [=, this](Host& target) { target.replica.set_leaving(is_leaving, now); });
+                    [=, this](Host& target) { target.replica.set_draining(is_draining, now); });
       }
     }
   }
@@ -792,7 +792,7 @@ class ReplicaCluster {
               "every listed standby that has min_tick holds every released tick");
       is_recoverable |= standby == nullptr || standby->history.size() >= released.size();
     }
-    // A candidate that has found no spare in time is the only holder of min_tick.
+    // A candidate that has found no learner in time is the only holder of min_tick.
     require(is_recoverable || released.size() <= config.min_tick || options.standby_count == 0,
             "a listed standby holds every released tick");
   }

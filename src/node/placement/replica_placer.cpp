@@ -78,7 +78,7 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
 
   [[nodiscard]] bool accepts_score(double score) const {
     return (constraints_.is_urgent || score < kLeavingScore) &&
-           (constraints_.accepts_last_resort || score < kLastResortScore);
+           (constraints_.allows_cordoned_workers || score < kLastResortScore);
   }
 
   void start_round() {

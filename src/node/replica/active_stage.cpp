@@ -39,7 +39,7 @@ ActiveStage::ActiveStage(const ReplicaContext& context, const ClientGateway& gat
         context_.poll_replica();
       }) {}
 
-// The replica may wait for the saved state to seed a spare, and frames may wait for a restore.
+// The replica may wait for the saved state to seed a learner, and frames may wait for a restore.
 void ActiveStage::poll_game() {
   const bool was_busy = game_.is_busy();
   const std::optional<GameCrashReport> crash = game_.poll();
@@ -76,7 +76,7 @@ void ActiveStage::poll() {
   }
   if (runner_.get_events().is_damaged()) {
     // The replacement fetches the events from another member.
-    replica_.set_leaving(true, context_.get_now());
+    replica_.set_draining(true, context_.get_now());
   }
   follower_.poll();
   if (replica_.get_role() < ReplicaRole::kFinished) {
@@ -293,12 +293,12 @@ bool ActiveStage::handle_durable_records(std::uint64_t durable_record_count) {
 }
 
 // An empty seed is refused by the standby, and reported there.
-void ActiveStage::create_seed(ReplicaId spare_id) {
+void ActiveStage::create_seed(ReplicaId learner_id) {
   const Match& match = runner_.get_match();
   // A candidate's seed would otherwise include every event that it has in memory.
   runner_.get_sessions().assume_hinted_progress();
   context_.worker.io.record_work(WorkKind::kCheckpoint, 1);
-  seed_tasks_[spare_id] = context_.worker.background.submit(
+  seed_tasks_[learner_id] = context_.worker.background.submit(
       BackgroundWork::kCheckpoint,
       [capacities = match.get_capacities(), event_terms = match.get_event_terms(),
        abort = match.get_abort(),
@@ -307,9 +307,9 @@ void ActiveStage::create_seed(ReplicaId spare_id) {
            runner_.get_sessions().find_live_acknowledged_end(context_.get_now()))] {
         return content.is_ok() ? encode_seed(*content, capacities, event_terms, abort) : Bytes();
       },
-      [this, spare_id](Bytes seed) {
-        seed_tasks_.erase(spare_id);
-        replica_.provide_seed(spare_id, std::move(seed), context_.get_now());
+      [this, learner_id](Bytes seed) {
+        seed_tasks_.erase(learner_id);
+        replica_.provide_seed(learner_id, std::move(seed), context_.get_now());
         context_.poll_replica();
       });
 }

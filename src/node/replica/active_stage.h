@@ -35,7 +35,7 @@ class ActiveStage {
   void abort_match(MatchAbort abort);
 
   // These two serve the functions of ReplicaHost with the same names.
-  void create_seed(ReplicaId spare_id);
+  void create_seed(ReplicaId learner_id);
   [[nodiscard]] Term get_last_frame_term() const;
 
   // Fetches the events before the seed, from the replica on `seeder_machine` if possible.
@@ -75,7 +75,7 @@ class ActiveStage {
   LevelChange level_change_{context_, runner_};
   StandbyBatch batch_{context_.spec.tick_rate};
   std::optional<HistoryFetcher> history_fetcher_;     // Until the older events are durable.
-  std::map<ReplicaId, BackgroundHandle> seed_tasks_;  // Keyed by the spare's id.
+  std::map<ReplicaId, BackgroundHandle> seed_tasks_;  // Keyed by the learner's id.
   Revision known_revision_ = 0;
   TimePoint probe_check_time_ = TimePoint::min();
   TimePoint stall_notice_time_ = kNever;  // Of the next one, while this primary waits for its game.

@@ -260,8 +260,8 @@ void HostedMatch::handle_durable_records(std::uint64_t durable_record_count) {
   }
 }
 
-void HostedMatch::set_leaving(bool is_leaving) {
-  replica_.set_leaving(is_leaving, worker_.get_now());
+void HostedMatch::set_draining(bool is_draining) {
+  replica_.set_draining(is_draining, worker_.get_now());
   poll_replica();
 }
 
@@ -319,7 +319,9 @@ void HostedMatch::register_match(const MatchRecord& record, RegistrationCallback
   register_match_id(worker_, spec_.match_id, record, lifetime_, std::move(callback));
 }
 
-void HostedMatch::create_seed(ReplicaId spare_id) { find_active_stage()->create_seed(spare_id); }
+void HostedMatch::create_seed(ReplicaId learner_id) {
+  find_active_stage()->create_seed(learner_id);
+}
 
 Term HostedMatch::get_last_frame_term() {
   const ActiveStage* const active = find_active_stage();

@@ -33,7 +33,7 @@ class HostedMatch final : private ReplicaHost {
   // `load_game`. `services` must outlive it.
   HostedMatch(const ReplicaServices& services, const ReplicaDescription& description);
 
-  // Makes this a spare, which loads the game and waits for its seed.
+  // Makes this a learner, which loads the game and waits for its seed.
   void load_game();
   // Makes this the first primary, which counts as loading from now on: follow with `load_match`.
   // `choose_start_time` staggers the match when it has been created.
@@ -66,7 +66,7 @@ class HostedMatch final : private ReplicaHost {
   void handle_replica_gone(ReplicaId id);
   void handle_worker_gone(WorkerId id, WorkerId successor_id);
   void handle_durable_records(std::uint64_t durable_record_count);
-  void set_leaving(bool is_leaving);
+  void set_draining(bool is_draining);
   void request_handover(const HandoverRequest& request);
   // For the backend. Does nothing except on a primary, or a standby that has lost its primary.
   void abort_match(std::string reason);
@@ -133,7 +133,7 @@ class HostedMatch final : private ReplicaHost {
   ZoneSizes get_zone_sizes() override { return services_.witness_placer.get_zone_sizes(); }
   void register_match(const MatchRecord& record, RegistrationCallback callback) override;
   bool request_seed_state() override { return runner_->get_game().request_saved_state(); }
-  void create_seed(ReplicaId spare_id) override;
+  void create_seed(ReplicaId learner_id) override;
   void load_seed(Bytes seed, Tick tick) override;
   void handle_hints(ByteSpan hints, Tick tick) override;
   void schedule_poll() override;
@@ -141,7 +141,9 @@ class HostedMatch final : private ReplicaHost {
   void report_proposal(const MatchConfig& proposal, std::string_view detail) override;
   EntropySource& get_entropy() override { return worker_.io.get_entropy(); }
   StandbyRank get_takeover_rank() override { return services_.get_takeover_rank(); }
-  TimePoint get_client_receive_time() override { return services_.gateway.get_session_receive_time(); }
+  TimePoint get_client_receive_time() override {
+    return services_.gateway.get_session_receive_time();
+  }
   bool has_slow_probes() override { return worker_.peer_delay.is_suspected(); }
   bool has_local_queue() override { return worker_.peer_delay.has_queue(worker_.get_now()); }
   Term get_last_frame_term() override;

@@ -148,8 +148,8 @@ void CapacityController::report_rate_change() {
 }
 
 // Returns no demand for a standby that is already counted: one of a new match for which the
-// admitted demand has an estimate, or a second spare of a match, of which only one will be listed.
-// The first may be a spare whose seeder has died, which counts until it is discarded.
+// admitted demand has an estimate, or a second learner of a match, of which only one will be
+// listed. The first may be a spare whose seeder has died, which counts until it is discarded.
 Demand CapacityController::get_demand(const ReplicaDescription& replica) const {
   const auto is_same_match = [&](const auto& match) {
     return match->is_active() && match->get_spec().match_id == replica.spec.match_id;

@@ -41,7 +41,7 @@ double get_step_load(HostedMatch& match) {
 }
 
 // True if the cost of `match` is its own, because the same CPU runs one of `matches` cheaply.
-bool is_costly(HostedMatch& match, const HostedMatches& matches) {
+bool exceeds_step_budget(HostedMatch& match, const HostedMatches& matches) {
   const double load = get_step_load(match);
   return load > kCostlyStepLoad && std::ranges::any_of(matches, [&](const auto& other) {
            const double other_load = get_step_load(*other);
@@ -115,7 +115,7 @@ std::optional<LoadBalancer::Candidate> LoadBalancer::select_candidate(bool is_at
       continue;
     }
     const bool has_own_cost =
-        reason_ != HandoverReason::kSlowMachine && is_costly(*match, matches_);
+        reason_ != HandoverReason::kSlowMachine && exceeds_step_budget(*match, matches_);
     UnitCosts costs = costs_.get_recent_costs();
     if (has_own_cost) {
       costs.primary_tick =

@@ -76,7 +76,7 @@ void MatchTable::set_hosting_policy(HostingPolicy policy) {
   if (std::exchange(policy_, policy) != policy) {
     capacity_.set_accepting(policy == HostingPolicy::kAll);
     for (const auto& match : matches_) {
-      match->set_leaving(is_draining(policy));
+      match->set_draining(is_draining(policy));
     }
   }
 }
@@ -85,12 +85,12 @@ bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
   const HostedMatch* const existing = find_match(
       replica.spec.match_id, replica.is_new_match ? 0 : replica.spec.identity.incarnation);
   // The takeover from a yielding primary may have no other worker for its spare.
-  const bool is_yielding = existing != nullptr && existing->get_replica().is_yielding();
+  const bool is_stepping_down = existing != nullptr && existing->get_replica().is_stepping_down();
   const bool is_allowed =
       policy_ == HostingPolicy::kAll ||
-      (!replica.is_new_match && (policy_ != HostingPolicy::kNone || is_yielding));
+      (!replica.is_new_match && (policy_ != HostingPolicy::kNone || is_stepping_down));
   // The creation of a match that is already running has lost a race, and may not know it yet.
-  const bool is_free = existing == nullptr || (!replica.is_new_match && is_yielding);
+  const bool is_free = existing == nullptr || (!replica.is_new_match && is_stepping_down);
   return is_allowed && !context_.options.is_witness_only &&
          replica.spec.build == context_.game.build && is_free;
 }
@@ -189,7 +189,7 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
   HostedMatch& match =
       *matches_.emplace_back(std::make_unique<HostedMatch>(replica_services_, replica));
   match.set_snapshot_rate_limit(capacity_.get_plan().snapshot_rate_limit);
-  match.set_leaving(is_draining(policy_));
+  match.set_draining(is_draining(policy_));
   has_all_clients_ = false;
   next_load_update_time_ =
       std::min(next_load_update_time_, context_.get_now() + CostModel::kUpdateInterval);

@@ -23,7 +23,7 @@ void VoterMonitor::handle_record(TimePoint now) {
   std::erase_if(removed_voters_, [&](const RemovedVoter& voter) { return now >= voter.end_time; });
   std::erase_if(peers_, [&](const Peer& peer) {
     const bool is_removed = config.find_voter(peer.endpoint.id) == nullptr;
-    if (is_removed && !peer.is_gone) {
+    if (is_removed && !peer.is_terminated) {
       removed_voters_.push_back({peer.endpoint, now, now + kDismissalTimeout});
     }
     return is_removed;
@@ -43,9 +43,9 @@ void VoterMonitor::handle_record(TimePoint now) {
 }
 
 void VoterMonitor::handle_message(const VoterMessage& message, TimePoint now) {
-  const bool is_gone = std::holds_alternative<VoterGone>(message.body);
+  const bool is_terminated = std::holds_alternative<VoterGone>(message.body);
   std::erase_if(removed_voters_, [&](const RemovedVoter& voter) {
-    return is_gone && voter.endpoint.id == message.sender;
+    return is_terminated && voter.endpoint.id == message.sender;
   });
   for (Peer& peer : peers_) {
     if (peer.endpoint.id != message.sender) {
@@ -53,8 +53,8 @@ void VoterMonitor::handle_message(const VoterMessage& message, TimePoint now) {
     }
     peer.known_revision = std::max(peer.known_revision, message.revision);
     peer.linked_revision = std::max(peer.linked_revision, message.linked_revision);
-    if (is_gone) {
-      peer.is_gone = peer.is_proven_gone = true;
+    if (is_terminated) {
+      peer.is_terminated = peer.is_proven_gone = true;
     } else if (const auto* const status = std::get_if<VoterStatus>(&message.body)) {
       handle_status(peer, *status, message.revision, now);
     }
@@ -80,7 +80,7 @@ void VoterMonitor::handle_status(Peer& peer, const VoterStatus& status, Revision
 void VoterMonitor::handle_worker_gone(WorkerId id, const WorkerEndpoint* successor) {
   for (Peer& peer : peers_) {
     if (const WorkerEndpoint& worker = peer.endpoint.worker; worker.id == id) {
-      peer.is_gone = true;
+      peer.is_terminated = true;
       peer.is_proven_gone |= successor != nullptr && successor->node == worker.node &&
                              successor->machine == worker.machine &&
                              successor->peer_address == worker.peer_address;
@@ -215,7 +215,7 @@ const VoterMonitor::Peer* VoterMonitor::find_peer(VoterId id) const {
 
 PeerLiveness VoterMonitor::get_liveness(VoterId id, TimePoint now) const {
   const Peer* const peer = find_peer(id);
-  if (peer != nullptr && peer->is_gone) {
+  if (peer != nullptr && peer->is_terminated) {
     return PeerLiveness::kTerminated;
   }
   if (peer == nullptr || !peer->unanswered_since) {

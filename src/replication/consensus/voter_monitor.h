@@ -16,7 +16,7 @@ class VoterMonitor {
     VoterEndpoint endpoint;
     Revision known_revision = 0;
     Revision linked_revision = 0;
-    bool is_gone = false;                    // A hint, which no quorum depends on.
+    bool is_terminated = false;              // A hint, which no quorum depends on.
     bool is_proven_gone = false;             // See rule P7.
     TimePoint send_time = TimePoint::min();  // Of the last query.
     std::optional<TimePoint> unanswered_since{};
