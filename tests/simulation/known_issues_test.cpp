@@ -130,6 +130,19 @@ TEST(SlowMachineKnownIssueTest, SlowNetworkOfAPrimaryAddsNoLag) {
   expect_known_bound_failure(scenario, {.key = "view_lag_without_exclusions_ms.p999", .max = 100});
 }
 
+TEST(SlowMachineKnownIssueTest, DelayOfAllMachinesMovesNoMatch) {
+  Scenario scenario = make_small_scenario();
+  scenario.duration_s = 4;
+  scenario.cluster.node_count = 6;
+  scenario.match.count = 6;
+  scenario.faults = {{.at_s = 1,
+                      .action = FaultAction::kSlowNetwork,
+                      .targets = {FaultTarget::kAllNodes},
+                      .delay_ms = 40}};
+  scenario.bounds = {{.key = "primary_change_count", .max = 0}};
+  expect_known_scenario_failure(scenario, "primary_change_count is ", 20);
+}
+
 TEST(StoreOutageTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage) {
   Scenario scenario = make_small_scenario();
   scenario.cluster.link_loss_percent = 10;
