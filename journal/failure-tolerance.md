@@ -2,7 +2,7 @@
 
 Model-written. A tick is released when one standby has it. If that standby dies with the primary, the other cannot know what the
 players have seen, and the match is aborted. `failure_tolerance = 2` (rule D4) makes each release wait for all listed standbys, so
-that one standby can seal the term alone. All figures are simulated.
+that one standby can seal the term alone. Figures are simulated unless marked as real.
 
 ## The model came first
 
@@ -39,6 +39,9 @@ The scenario's bound of 100 ms is still missed. The view lag excludes the matche
 one of eight matches pauses for 60 ms and one for 90 ms, and the links alone leave a margin of 1 to 2 ms. I had assumed that the
 takeover would be the hard part.
 
+One real run with two matches, on four cores of a saturated machine, had no violation, a gap of 236 ms at p99, and a view lag of
+102.6 ms at p99.9.
+
 ## Other gaps between failures
 
 | Gap | Fix | Rejected |
@@ -52,3 +55,6 @@ takeover would be the hard part.
 Seed 4007597 passes since a primary without clients hands over within 0.5 s. Seed 117712 passes with 41 seeds, and its failure stays
 unexplained. Seeds 7000018 and 7001028 are open (`EndKnownIssueTest`): no voter of one record has a later record on disk, so rule O2
 never allows the end. A restarted node could store a later record for its dead voter, which needs a change of `model/outcome.pml` first.
+
+Seed 8100888 is open too. A creation was repeated, the store then lost the row, and the result of the id was `aborted` although the match
+had ended. The invariant monitor saw no changed outcome, so the row probably names the first attempt (limit A1). I did not confirm that.
