@@ -76,7 +76,7 @@ TEST_F(ApiTest, EveryRequestAndResponseSurvivesTheRoundTrip) {
       ~0ULL, {7, make_loopback_address(1), *parse_address("[::1]:2"), "n", "m", "z"}};
   const MatchSummary summary{"m:1", MatchPhase::kAborted, "reason", 3, replica, {replica, replica}};
   const MatchProgress progress{9, 8, 2, 1, 30, TimePoint(123456789012345ns), TimePoint(2s)};
-  const MatchSpec spec{"m:1", "b", ~0ULL, 8, 2, 30, 2, 2, {{"a", true}, {"b", 0.1}, {"c", "é\n"}},
+  const MatchSpec spec{"m:1", "b", ~0ULL, 8, 2, 30, 1, 2, {{"a", true}, {"b", 0.1}, {"c", "é\n"}},
                        true};
   const SavedEvent event{{5, 6, {65535}, Bytes(4, std::byte{0xfb})}, Audience::of_group(3)};
   const WorkerStatus worker{replica.worker, "b",
