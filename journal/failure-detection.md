@@ -95,3 +95,20 @@ Matches on state frames keep the whole timeout: their takeover calls `Game::rest
 A highly loaded worker sends an event with the next tick, and spaces its fsyncs by 12 ms. Holding the tick's snapshots for the save, with
 fsyncs every 4 ms, lowered event lag at p99 from 84-87 to 74-75 ms (simulated). On real processes it fell from 92 to 82 ms, but the fsyncs cost 4% more CPU time,
 the snapshot rate fell from 58.0 to 55.6, and view lag at p99.9 rose from 106 to 112 ms (40 matches, one run each). View lag has priority, so this was not adopted.
+
+### On real processes
+
+Five one-core nodes on an AMD EPYC VM, whose host withheld at most 0.5 s of CPU time per run of 37 s (1 s in the first). Gaps are p50 / p99 in ms.
+
+| Build | Workload | Gap | View lag p99.9, no exclusions |
+| --- | --- | --- | --- |
+| A prototype: from 35 ms, also on state frames, the earlier codec | A paused node, 32 matches, one run | 50 / 132 | 99.0 |
+| The same | 48 matches, 46 snapshots/s, one run | 67 / 219 | 134 |
+| The same with a fixed 100 ms | The same | 152 / 250 | 142 |
+| The rules above, the chunk stream | A paused node, 28 matches | 131 / 200, 149 / 234, 131 / 220 | 108, 112, 110 |
+| The same with a fixed 100 ms, alternating | The same | 118 / 199, 133 / 201, 117 / 186 | 107, 111, 107 |
+| The rules above | 48 matches, 24 snapshots/s, one run | 158 / 254 | 310 |
+| The rules above | A fifth of one node stolen, 24 matches | No takeover in two of three runs | 113, 118, 110 |
+
+So the short timeout did not apply in the final runs, and they were about one client frame slower than the fixed timeout. The probable cause is the exception
+for state frames, which came after the prototype's runs. The simulator charges no time for a game process by default, and there the short timeout applies.
