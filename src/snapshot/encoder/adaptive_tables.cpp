@@ -8,6 +8,12 @@ constexpr std::int64_t kRoughFitRowsPerTick = 256;
 constexpr std::int64_t kMinFittedRowsPerTick = 192;
 constexpr Tick kMaxBudgetTickCount = 8;  // Ticks without a snapshot leave their budget to the next.
 constexpr std::int64_t kEncodedRowsPerFittedRow = 16;
+// After a takeover. A fit to so few rows tries no features, and is much quicker.
+constexpr std::int64_t kTakeoverRoughFitRowsPerTick = 1024;
+constexpr std::size_t kMaxTakeoverRowsPerBatch = 64;
+// A record of a chunk is in several snapshots of most clients, and a direct one in one snapshot of
+// the few clients with its age.
+constexpr std::size_t kChunkRowWeight = 64;
 // A sample spans several ticks, because the records of one are correlated.
 constexpr std::size_t kMaxRowsPerBatch = 48;
 constexpr std::size_t kMaxEarlyRowsPerBatch = 160;  // For the rough fit.
@@ -46,9 +52,11 @@ void AdaptiveTables::start_tick(Tick tick) {
   if (elapsed == 0) {
     return;
   }
-  rough_fit_budget_ = kRoughFitRowsPerTick;
-  row_budget_ = std::min(row_budget_, std::int64_t{0}) + kMinFittedRowsPerTick * static_cast<std::int64_t>(std::min(elapsed, kMaxBudgetTickCount)) +
-                std::exchange(encoded_row_count_, 0) / kEncodedRowsPerFittedRow;
+  rough_fit_budget_ = is_takeover_ ? kTakeoverRoughFitRowsPerTick : kRoughFitRowsPerTick;
+  row_budget_ =
+      std::min(row_budget_, std::int64_t{0}) +
+      kMinFittedRowsPerTick * static_cast<std::int64_t>(std::min(elapsed, kMaxBudgetTickCount)) +
+      std::exchange(encoded_row_count_, 0) / kEncodedRowsPerFittedRow;
   while (row_budget_ > 0 && !queue_.empty()) {
     fit_next_value();
   }
@@ -58,7 +66,9 @@ const RecordTable& AdaptiveTables::prepare_table(std::size_t index, const Record
                                                  const std::uint16_t* slots) {
   Entry& entry = entries_[index];
   encoded_row_count_ += static_cast<std::int64_t>(rows.row_count);
-  entry.waiting_row_count += entry.is_queued ? rows.row_count : 0;
+  const bool is_urgent = is_takeover_ && get_table_class(index) != RecordClass::kDirect;
+  entry.waiting_row_count +=
+      entry.is_queued ? (is_urgent ? kChunkRowWeight : 1) * rows.row_count : 0;
   if (entry.is_queued || get_format(index).values.empty() || *tick_ < entry.sampling_tick) {
     return entry.table;
   }
@@ -109,8 +119,9 @@ void AdaptiveTables::add_rows(std::size_t index, const RecordRows& rows,
   // A chained record of a greater age stands for that many ticks.
   const std::size_t tick_count =
       get_table_class(index) == RecordClass::kChained ? static_cast<Word>(*rows.get_ages()) : 1;
+  const std::size_t early_count = is_takeover_ ? kMaxTakeoverRowsPerBatch : kMaxEarlyRowsPerBatch;
   const std::size_t count =
-      std::min({rows.row_count, entry.table.empty() ? kMaxEarlyRowsPerBatch : kMaxRowsPerBatch * tick_count,
+      std::min({rows.row_count, entry.table.empty() ? early_count : kMaxRowsPerBatch * tick_count,
                 max_count - entry.row_count});
   for (std::size_t step = 0; step < count; ++step, ++entry.row_count) {
     const std::size_t row = (step * rows.row_count / count + *tick_) % rows.row_count;

@@ -12,6 +12,9 @@ class AdaptiveTables {
   // The arguments must outlive the tables.
   AdaptiveTables(const CodecPlan& plan, const RecordFormats& formats);
 
+  // For a takeover, whose clients are all playing: fits more tables at first, from fewer rows, and
+  // refits those of chunks first.
+  void prioritize_first_fits() { is_takeover_ = true; }
   // Continues the pending fits, within a budget. Does nothing if `tick` is the current one.
   void start_tick(Tick tick);
   // Samples `rows`, whose objects are `slots`, and returns the table to encode them with. A table
@@ -51,6 +54,7 @@ class AdaptiveTables {
   const RecordFormats& formats_;
   std::vector<Entry> entries_;
   std::vector<std::uint16_t> versions_;
+  bool is_takeover_ = false;
   std::optional<Tick> tick_;
   std::int64_t rough_fit_budget_ = 0;   // In this tick.
   std::int64_t encoded_row_count_ = 0;  // In this tick.

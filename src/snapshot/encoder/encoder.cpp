@@ -106,6 +106,8 @@ struct SnapshotEncoder::State {
       return;
     }
     classifier.postpone_sampling();
+    planner.mark_takeover();
+    tables.prioritize_first_fits();
     ByteReader reader(previous_division);
     for (const TypePlan& type : history.get_plan().types) {
       set_direct_columns(type, reader.read_varint());

@@ -44,6 +44,10 @@ HWY_EXPORT(list_additions);
 // A stream is given up if its chunks take more than about two full snapshots.
 constexpr std::size_t kMinStreamLimitBytes = 8192;
 constexpr std::size_t kStreamLimitBytesPerObject = 16;
+// See ViewPlanner::mark_takeover.
+constexpr Tick kTakeoverTickCount = 256;
+constexpr std::size_t kMinCostlyWindowAge = 16;
+constexpr std::size_t kMinCostlyWindowBytes = 3000;
 
 }  // namespace
 
@@ -91,7 +95,8 @@ void ViewPlanner::plan_view(ClientView& view, const SnapshotRequest& request, Ch
   trim_stream(view, request, window);
   plan_stream_chunk(view, window, lists);
   view.is_standalone = !request.baseline || view.stream_chunk.age == 0 ||
-                       view.stream->find_boundaries(*request.baseline).empty();
+                       view.stream->find_boundaries(*request.baseline).empty() ||
+                       is_window_costly(view, request);
   if (view.is_standalone) {
     plan_standalone_chunk(view, window, lists);
   } else {
@@ -101,6 +106,18 @@ void ViewPlanner::plan_view(ClientView& view, const SnapshotRequest& request, Ch
     }
     find_recent_additions(view, lists);
   }
+}
+
+void ViewPlanner::mark_takeover() {
+  takeover_end_tick_ = history_.get_newest_world().get_tick() + kTakeoverTickCount;
+}
+
+bool ViewPlanner::is_window_costly(const ClientView& view, const SnapshotRequest& request) const {
+  const ViewerStream& stream = *view.stream;
+  return history_.get_newest_world().get_tick() < takeover_end_tick_ &&
+         view.age >= kMinCostlyWindowAge && request.redundancy.depth == 0 &&
+         stream.get_bytes_after(stream.find_boundaries(*request.baseline).front()).size() >
+             kMinCostlyWindowBytes;
 }
 
 void ViewPlanner::trim_stream(const ClientView& view, const SnapshotRequest& request,

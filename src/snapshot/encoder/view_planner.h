@@ -26,6 +26,9 @@ class ViewPlanner {
   // The arguments must outlive the planner.
   ViewPlanner(const TickHistory& history, const ColumnDivision& division);
 
+  // For a few seconds from now, the stream's tables are rough. A long window is then replaced by a
+  // standalone chunk, which is smaller.
+  void mark_takeover();
   // Sets `stream` and `visible` of each view.
   void select_objects(std::span<ClientView> views, RadiusSelector& selector);
   // Sets the chunks, `kept` and `recent_additions`. For a baseline that the stream lacks, as on a
@@ -37,6 +40,7 @@ class ViewPlanner {
  private:
   void trim_stream(const ClientView& view, const SnapshotRequest& request,
                    ChangeWindow& window) const;
+  [[nodiscard]] bool is_window_costly(const ClientView& view, const SnapshotRequest& request) const;
   void plan_stream_chunk(ClientView& view, ChangeWindow& window, ViewLists& lists) const;
   void plan_standalone_chunk(ClientView& view, ChangeWindow& window, ViewLists& lists);
   void find_recent_additions(ClientView& view, ViewLists& lists) const;
@@ -44,6 +48,7 @@ class ViewPlanner {
   const TickHistory& history_;
   const ColumnDivision& division_;
   std::vector<std::optional<ViewerStream>> streams_;
+  Tick takeover_end_tick_ = 0;
   ObjectMask selection_;
   std::optional<World> rewound_;
 };
