@@ -14,6 +14,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Snapshot design](snapshot-design.md)
 - [Snapshot bytes](snapshot-bytes.md)
 - [The chunk stream, its window code and its models](chunk-stream.md)
+- [Lag with the chunk stream](chunk-stream-lag.md): what kept the view lag of thin links, lossy links and takeovers.
 - [Encoder and decoder CPU](encoder-cpu.md)
 - [The encoder with cold caches](encoder-batches.md)
 - [The encoder and the decoder, by instruction count](encoder-instructions.md)

@@ -7,7 +7,7 @@ the acknowledged view. The targets were 460 kbit/s, and at most 520, without mor
 
 *Bench* figures are mean payload bytes from `codec_bench --format arena --age 4-15 --depth 8`, with every view verified.
 *Simulated* figures are from `tickwire scenario sim`, with one seed and one or two matches unless stated. The machine had a load
-of 60 to 600 on 32 cores, so times are rough. Commits are named by subject, because the branch is rebased.
+of 60 to 600 on 32 cores, so times are rough. The steps of the first version are the commits 04abc7b4 to 263d5809.
 
 ## Design
 
@@ -35,7 +35,9 @@ of 60 to 600 on 32 cores, so times are rough. Commits are named by subject, beca
 
 Of the third row, the previous tick gave about 60 bytes and generations about 20. The first step's parts were not measured alone.
 
-## Results
+## Results of the first version
+
+[Its lag and speed](chunk-stream-lag.md) have later figures.
 
 Simulated, before and after: kbit/s, datagrams per second, and view lag p99.9 in ms. Rows with * are from the last commit, and
 the others from up to five commits before it.
@@ -70,8 +72,7 @@ intervals and 100 flags and gaps, at 7 cycles of latency each.
 
 ## What failed
 
-**Reducing the depth to fit a thin link** (`Reduce the depth of snapshots before skipping or chaining them`, removed by `Remove
-the reduction of the depth on thin links, which raised the lag`). A snapshot with two chunks heals itself, whereas a chained one
+**Reducing the depth to fit a thin link** (9e691c60, removed by 2716e14a). A snapshot with two chunks heals itself, whereas a chained one
 does not, so this looked strictly better. But a block that is hardly larger than a chunk repairs a loss very slowly.
 View lag p99 / p99.9 in ms, simulated:
 
