@@ -88,7 +88,7 @@ between frames many times per run, and a task of 20 ms must not depose a primary
 | Matches returned to a stalling machine, and were taken over again: 5 or 6 changes after the fault instead of 2 (simulated, 10 matches). | It looked idle. | It counts as slow after a takeover. |
 | Real `cpu_steal` had silences of over 100 ms. | The meter blocked the director between SIGSTOP and SIGCONT. | Only two samples in such runs. |
 
-Matches on state frames keep the whole timeout: their takeover calls `Game::restore`, whose duration is unknown, and a needless one could cost seconds.
+Games that are not deterministic keep the whole timeout: their takeover calls `Game::restore`, whose duration is unknown, and a needless one could cost seconds.
 
 ### Event lag at peak
 
@@ -110,5 +110,6 @@ Five one-core nodes on an AMD EPYC VM, whose host withheld at most 0.5 s of CPU 
 | The rules above | 48 matches, 24 snapshots/s, one run | 158 / 254 | 310 |
 | The rules above | A fifth of one node stolen, 24 matches | No takeover in two of three runs | 113, 118, 110 |
 
-So the short timeout did not apply in the final runs, and they were about one client frame slower than the fixed timeout. The probable cause is the exception
-for state frames, which came after the prototype's runs. The simulator charges no time for a game process by default, and there the short timeout applies.
+So the short timeout did not apply in the final runs, and they were about one client frame slower than the fixed timeout. The cause was that the exception
+for `Game::restore` covered all matches on state frames, which the arena uses on real processes. It now excludes deterministic games: four small
+matches on a busy machine went from 134 to 50 ms at p50 (one run each). The simulator charges no time for a game process by default, and there the short timeout applies.

@@ -146,7 +146,8 @@ class Replica {
   // Call before the host sends much data. For kMaxLag, the standbys of a primary then wait for the
   // whole failure timeout.
   void announce_transfer(TimePoint now);
-  // Reports that a takeover would start with Game::restore, so that a needless one is costly.
+  // Reports that a takeover would start with Game::restore of a game that is not deterministic.
+  // Such games, as in an engine, tend to restore slowly, so a needless takeover is costly.
   void set_needs_restore(bool needs_restore);
   // Reports the event from which the host's journal has all, which is above 1 until it has fetched
   // those before its seed. Meanwhile a replica that has more is preferred as primary, and this one

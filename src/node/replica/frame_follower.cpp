@@ -33,7 +33,7 @@ void FrameFollower::poll() {
     game_.start_restore(/*requires_equal_bytes=*/true);
   }
   replica_.set_game_outdated(game_.is_outdated());
-  replica_.set_needs_restore(!game_.is_current());
+  replica_.set_needs_restore(!game_.is_current() && !runner_.get_match().is_deterministic());
 }
 
 // An instance that keeps crashing on an input frame is no longer needed after the full state.
