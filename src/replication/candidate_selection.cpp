@@ -11,7 +11,9 @@ namespace {
 constexpr int kLoadTolerancePermille = 20;
 
 bool is_worse(StandbyRank rank, StandbyRank peer_rank) {
-  return rank.is_slow != peer_rank.is_slow ? rank.is_slow : rank.load_permille > peer_rank.load_permille + kLoadTolerancePermille;
+  return rank.is_slow != peer_rank.is_slow
+             ? rank.is_slow
+             : rank.load_permille > peer_rank.load_permille + kLoadTolerancePermille;
 }
 
 }  // namespace

@@ -48,7 +48,7 @@ class Handover {
   Tick inherited_tick_;  // The last one that this primary did not run itself.
   Stagger leave_stagger_{0ms, 300ms};
   TimePoint probe_grace_end_ = TimePoint::min();
-  Tick timed_tick_ = 0;                    // The unreplicated tick whose release is timed, or 0.
+  Tick timed_tick_ = 0;  // The unreplicated tick whose release is timed, or 0.
   TimePoint timed_tick_time_;
   Duration release_delay_{};  // Of the previous timed tick.
   TimePoint reason_since_ = kNever;

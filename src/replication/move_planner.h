@@ -14,7 +14,7 @@ namespace tickwire::replication {
 // A listed standby that is neither gone nor permanently diverged.
 struct StandbyObservation {
   ReplicaId id = 0;
-  StandbyHealth health;  // What it has last reported.
+  StandbyHealth health;        // What it has last reported.
   bool is_responsive = false;  // It is answering now, and is not sealed.
   bool is_blocking = false;
   bool is_known_to_clients = false;
@@ -24,8 +24,8 @@ struct StandbyObservation {
 
 // The outcome for the players, and what the primary's machine measures about itself.
 struct OutcomeObservation {
-  Duration release_delay{};  // From the end of a tick until a standby has acknowledged it.
-  Duration stall_timeout{};  // The release delay that stops the match.
+  Duration release_delay{};    // From the end of a tick until a standby has acknowledged it.
+  Duration stall_timeout{};    // The release delay that stops the match.
   bool counts_probes = false;  // False while the clients' probes may be about another primary.
   bool is_slow = false;
   bool has_slow_probes = false;

@@ -23,9 +23,9 @@ class PeerPartitionTest : public VotingTest {
 
   void expect_minority_to_be_unavailable() {
     for (const VoterEndpoint& replica : get_replicas().first(2)) {
-      for (const ControlRequest& request : std::vector<ControlRequest>{
-               GetMatchRequest{"m"}, IssueTokenRequest{"m", "p"},
-               SendCommandRequest{"m", make_event_storm_command(1)}}) {
+      for (const ControlRequest& request :
+           std::vector<ControlRequest>{GetMatchRequest{"m"}, IssueTokenRequest{"m", "p"},
+                                       SendCommandRequest{"m", make_event_storm_command(1)}}) {
         EXPECT_EQ(get_error(request, get_node_index(replica)).get_code(), StatusCode::kUnavailable);
       }
     }

@@ -56,15 +56,16 @@ TEST(FailureDetectionTest, TakeoversThatSaturateTheSurvivorsCauseNoFurtherOnes) 
 }
 
 TEST(FailureDetectionTest, MatchesLeaveAMachineThatStalls) {
-  const Report report = simulate({"fault.action=cpu_steal",
-                                  "fault.share=0.2", "fault.delay_ms=15"});
+  const Report report =
+      simulate({"fault.action=cpu_steal", "fault.share=0.2", "fault.delay_ms=15"});
   EXPECT_EQ(report.at("primary_change_count"), 1);
   EXPECT_EQ(report.at("excluded_share"), 0);
 }
 
 TEST(FailureDetectionTest, LoadedWorkersHandNoMatchBackToAMachineThatStalls) {
-  const Report report = simulate({"simulation.extra_snapshot_cost_us=700", "match.count=10", "duration_s=9",
-                                  "fault.action=cpu_steal", "fault.share=0.2", "fault.delay_ms=15"});
+  const Report report =
+      simulate({"simulation.extra_snapshot_cost_us=700", "match.count=10", "duration_s=9",
+                "fault.action=cpu_steal", "fault.share=0.2", "fault.delay_ms=15"});
   EXPECT_EQ(count_taken_over_matches(report), 2);
 }
 

@@ -153,7 +153,9 @@ void PeerDelay::update_slowness_score(Duration latency, TimePoint now) {
   }
 }
 
-bool PeerDelay::is_suspected() const { return slowness_score_ >= kMaxSampleScore && have_two_peers_answered_since(suspicion_start_time_); }
+bool PeerDelay::is_suspected() const {
+  return slowness_score_ >= kMaxSampleScore && have_two_peers_answered_since(suspicion_start_time_);
+}
 
 bool PeerDelay::is_slow() const { return slowness_score_ >= kSlowScore && is_suspected(); }
 

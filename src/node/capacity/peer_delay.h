@@ -56,8 +56,8 @@ class PeerDelay {
   // True once a probe has been slow, and two machines have answered since.
   [[nodiscard]] bool is_suspected() const;
   [[nodiscard]] bool is_slow() const;
-  // Stays true for a while after `is_slow` or a takeover, so that a worker that has recovered by handing matches
-  // over does not accept the same load again.
+  // Stays true for a while after `is_slow` or a takeover, so that a worker that has recovered by
+  // handing matches over does not accept the same load again.
   [[nodiscard]] bool was_slow_recently(TimePoint now) const;
   // True while more probes are needed to confirm or refute a suspicion of slowness.
   [[nodiscard]] bool needs_probes(TimePoint now) const {
@@ -95,7 +95,7 @@ class PeerDelay {
   TimePoint answer_time_ = TimePoint::min();
   TimePoint second_answer_time_ = TimePoint::min();  // The last one of any other machine.
 
-  TimePoint suspicion_start_time_;  // When the score rose from zero.
+  TimePoint suspicion_start_time_;           // When the score rose from zero.
   double slowness_score_ = 0;                // The cumulative excess latency above the limit.
   TimePoint score_time_ = TimePoint::min();  // The time of the score's last sample.
   Duration last_peer_latency_{};

@@ -14,7 +14,7 @@ namespace tickwire {
 class QuorumReads {
  public:
   QuorumReads(Replica& replica, Duration failure_timeout)
- : replica_(replica), timeout_(get_quorum_read_timeout(failure_timeout)) {}
+      : replica_(replica), timeout_(get_quorum_read_timeout(failure_timeout)) {}
 
   void start_read(Callback<bool> callback, TimePoint now) {
     reads_.push_back({now, std::move(callback)});

@@ -101,8 +101,8 @@ class EventPageFetch : public std::enable_shared_from_this<EventPageFetch> {
 }  // namespace
 
 void fetch_event_page(const ReadEventsRequest& request, std::vector<EventPartReader> sources,
-                      Callback<EventPage> handle_progress,
-                      Callback<Result<ServeResponse>> callback, EventPage partial_page) {
+                      Callback<EventPage> handle_progress, Callback<Result<ServeResponse>> callback,
+                      EventPage partial_page) {
   std::make_shared<EventPageFetch>(request, std::move(sources), std::move(handle_progress),
                                    std::move(callback))
       ->start(std::move(partial_page));

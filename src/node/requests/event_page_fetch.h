@@ -17,7 +17,7 @@ using EventPartReader =
 // `callback` gets the complete page, or the primary's failure.
 // `partial_page` is the progress of an earlier fetch for `request`, which this one continues.
 void fetch_event_page(const ReadEventsRequest& request, std::vector<EventPartReader> sources,
-                      Callback<EventPage> handle_progress,
-                      Callback<Result<ServeResponse>> callback, EventPage partial_page = {});
+                      Callback<EventPage> handle_progress, Callback<Result<ServeResponse>> callback,
+                      EventPage partial_page = {});
 
 }  // namespace tickwire

@@ -108,7 +108,8 @@ void PeerProber::start_round() {
   schedule_round();
 }
 
-void PeerProber::handle_response(Round& round, const std::string& machine, const Result<ProbeResponse>& response) {
+void PeerProber::handle_response(Round& round, const std::string& machine,
+                                 const Result<ProbeResponse>& response) {
   const TimePoint now = context_.get_now();
   if (response.is_ok() && response->snapshot_cost) {
     const double cost = to_seconds(*response->snapshot_cost);
@@ -146,18 +147,18 @@ bool PeerProber::has_two_answering_peers() const {
 
 // Once the slowness is confirmed, overlapping rounds would only fill a throttled link.
 bool PeerProber::needs_frequent_rounds() const {
-  return has_two_answering_peers() && !(context_.peer_delay.is_slow() && were_rounds_overlapping_) &&
+  return has_two_answering_peers() &&
+         !(context_.peer_delay.is_slow() && were_rounds_overlapping_) &&
          context_.peer_delay.needs_probes(context_.get_now());
 }
 
 void PeerProber::record_match_work(Duration duration) {
   work_time_ += duration;
-  round_work_time_ +=
-      duration - std::clamp(context_.get_now() - round_time_, Duration(), duration);
+  round_work_time_ += duration - std::clamp(context_.get_now() - round_time_, Duration(), duration);
 }
 
-// Peers are sent the whole latency, while PeerDelay gets it minus this worker's work for its matches. So
-// a difference in load makes neither side look slow.
+// Peers are sent the whole latency, while PeerDelay gets it minus this worker's work for its
+// matches. So a difference in load makes neither side look slow.
 void PeerProber::record_sample(const Round& round) {
   const Duration elapsed = context_.get_now() - round.start_time;
   const Duration latency = std::min(elapsed, kProbeTimeout);

@@ -41,7 +41,8 @@ class PeerProber {
   struct Round;
 
   [[nodiscard]] std::vector<WorkerEndpoint> select_peers();
-  void handle_response(Round& round, const std::string& machine, const Result<ProbeResponse>& response);
+  void handle_response(Round& round, const std::string& machine,
+                       const Result<ProbeResponse>& response);
   [[nodiscard]] bool has_two_answering_peers() const;
   [[nodiscard]] bool needs_frequent_rounds() const;
   void record_sample(const Round& round);
@@ -55,8 +56,8 @@ class PeerProber {
   TimePoint round_time_;                  // The scheduled start of the next round.
   bool were_rounds_overlapping_ = false;  // The last round took longer than a short interval.
   bool is_suspected_ = false;             // When that round was scheduled.
-  Duration work_time_{};            // Of all ticks and encodings.
-  Duration round_work_time_{};      // The part of that before `round_time_`.
+  Duration work_time_{};                  // Of all ticks and encodings.
+  Duration round_work_time_{};            // The part of that before `round_time_`.
   std::optional<Duration> reported_latency_;
   std::optional<Duration> peer_latency_;  // The last one that any peer has reported.
   Duration mean_latency_{};

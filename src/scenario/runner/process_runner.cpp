@@ -48,7 +48,8 @@ TimePoint get_backup_time(const Scenario& scenario, TimePoint start_time) {
 
 // Reading the memory of all game processes blocks the director, which would prolong a stall.
 Duration get_sample_interval(const Scenario& scenario) {
-  const bool has_stalls = std::ranges::count(scenario.faults, FaultAction::kCpuSteal, &Fault::action) > 0;
+  const bool has_stalls =
+      std::ranges::count(scenario.faults, FaultAction::kCpuSteal, &Fault::action) > 0;
   return has_stalls ? from_seconds(scenario.duration_s) : 1s;
 }
 

@@ -2,7 +2,8 @@
 
 namespace tickwire {
 
-ServerMeter::ServerMeter(const LocalCluster& cluster, const TimeInterval& measured_interval, Duration sample_interval)
+ServerMeter::ServerMeter(const LocalCluster& cluster, const TimeInterval& measured_interval,
+                         Duration sample_interval)
     : cluster_(cluster),
       measured_interval_(measured_interval),
       sample_interval_(sample_interval),

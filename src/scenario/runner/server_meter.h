@@ -11,7 +11,8 @@ namespace tickwire {
 class ServerMeter {
  public:
   // `cluster` must outlive the meter.
-  ServerMeter(const LocalCluster& cluster, const TimeInterval& measured_interval, Duration sample_interval);
+  ServerMeter(const LocalCluster& cluster, const TimeInterval& measured_interval,
+              Duration sample_interval);
 
   void record_report(const WorkerReport& report);
   // True once per `sample_interval` of the measured interval, and at both of its ends.
