@@ -12,3 +12,6 @@
 | `HandoverTest` (four tests), `ThrottledPrimaryTest.PrimaryThatClientsDoNotHearHandsOverToALeavingStandbyToo` | Ported | `set_probed_by_clients(true)` is now `set_probing_share(1)`. |
 | `PeerDelayTest` | Changed helper | Its probes also report which machines answered, as `PeerProber` does. So does `LostProbesAreSlownessOnlyWhileFramesAreAcknowledged`. The expectations are the same. |
 | `scenarios/gray_failures.toml` | Stricter | It bounds the failover gap at 500 ms at p99. |
+
+`SlowOnlyStandbyIsReplaced` is again the expected failure that it was before the planner, with the same scenario and seeds. It had passed
+only with one version of the codec. With the final one a seed fails again, so the bug is rarer, but not fixed.

@@ -1,4 +1,4 @@
-// Scenarios that break a promise through a bug in the README's known issues. A change of timing
+// Scenarios that break a promise through a bug in docs/known-issues.md. A change of timing
 // can let one seed pass, so each promise is asserted for a range of seeds.
 #include <gmock/gmock.h>
 
@@ -117,8 +117,8 @@ TEST(SlowLinkTest, PlayResumesIfAThrottledPrimaryHasFiveVoters) {
   expect_no_failure(read_open_fault("sweep_2003490"), kLateResume);
 }
 
-TEST(SlowLinkTest, SlowOnlyStandbyIsReplaced) {
-  expect_no_failure(read_open_fault("sweep_9051595"), kLowRate);
+TEST(SlowMachineKnownIssueTest, SlowOnlyStandbyIsReplaced) {
+  expect_known_scenario_failure(read_open_fault("sweep_9051595"), kLowRate);
 }
 
 TEST(SlowMachineKnownIssueTest, SlowNetworkOfAPrimaryAddsNoLag) {
