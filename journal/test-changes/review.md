@@ -130,18 +130,19 @@ fails in the same way with the former waivers. No test shows that the narrower o
 # Third review: quorum reads, the planner, the backend's API, the game interface and the chunk stream
 
 A model that wrote none of these changes compared each list with the diffs of `tests/`, `scenarios/` and `src/scenario/check` since
-2dcf471c. It read the diffs, and did not run the tests.
+2dcf471c, up to a3cb12b4. It read the diffs, and did not run the tests.
 
 ## Objections
 
 | Test | Objection | State |
 | --- | --- | --- |
-| `snapshot_fuzzer` | After a loss or a rejected mutation it no longer compares any view, although a snapshot that decodes must still be exact. | Reported |
-| `LowRateLinkGetsChainedSnapshots…`, `ParityIsSentOnlyWhereLossSplitsSnapshots` | Their client requests no depth, unlike the shipped one. With a depth, the first gets 116 snapshots and fails its limit of 150. | Reported |
-| `ShortQueueDoesNotHideCongestion` | Its rate is now fixed, and nothing asserts that the lower demand still exceeds it. | Reported |
-| `FullClusterKeepsTheMinimumRateAfterAFault` | It has moved to another seed. The 100 seeds that now pass are in no test. | Reported |
-| `AllReplicasLoadConcurrentlyWhileAnotherMatchPlays` | The bound of 1,195 ticks now spans up to 20.5 s in place of 20.2 s, and half of that has no load. | Reported |
-| `SessionTracker` (not listed) | It skips the inputs of any seat without a session, and not only those of AI players. | Reported |
+| `snapshot_fuzzer` | After a loss or a rejected mutation it no longer compares any view, although a snapshot that decodes must still be exact. | Open |
+| `LowRateLinkGetsChainedSnapshots…`, `ParityIsSentOnlyWhereLossSplitsSnapshots` | Their client requests no depth, unlike the shipped one. With a depth, the first gets 116 snapshots and fails its limit of 150. | Open |
+| `ShortQueueDoesNotHideCongestion` | Its rate is now fixed, and nothing asserts that the lower demand still exceeds it. | Open |
+| `FullClusterKeepsTheMinimumRateAfterAFault` | It moved to another seed, and then to another trigger, a drain during the burst. That is a valid expected failure of the same promise. But no test runs the former file: neither its 100 seeds that now pass, nor seed 9082518, which fails. | Open |
+| `AllReplicasLoadConcurrentlyWhileAnotherMatchPlays` | The bound of 1,195 ticks now spans up to 20.5 s in place of 20.2 s, and half of that has no load. | Open |
+| `SessionTracker` (not listed) | It skips the inputs of any seat without a session, and not only those of AI players. | Open |
+| `QuickSweepTest` | A part of its seeds now runs with a `failure_tolerance` of 2, in place of their former workload. | Accepted: the author ran all 2,000 once with the former workload, and they passed. CI does not repeat that. |
 
 ## Accepted
 
@@ -154,3 +155,16 @@ A model that wrote none of these changes compared each list with the diffs of `t
 - `chunk-stream.md`: the other entries. The limits on header bytes follow the format, and are no promise. The decoder's memory limit has
   grown, but it counts more, and the total has fallen. The larger worlds restore their tests' triggers. `OtherProtocolVersionIsRejected`
   now rejects every older version, which is an incompatible change and not a weaker test.
+- The later entries of `quorum-reads.md`, `move-planner.md` and `operations.md`, and `density.md`. The split of `run_checks.cpp` changes a
+  waiver only for a `failure_tolerance` of 2. The renaming in `tests/replication` changes no number.
+- Not listed, and no weaker: `StoreFeedTest` expects a due entry one read sooner. `MovePlannerTest` needs more evidence for a move, as the
+  planner now does.
+
+## Sweep seed 8003954
+
+A player is told `match_ended`, and the result is `aborted`. Between those, the disks of both voters are replaced by copies from before
+the end, and the store's row is deleted. **That is outside the stated assumptions.** No copy of the outcome is left, so no design can
+answer `ended`. What remains looks like a power loss during the match, for which `aborted` is right. A design could answer
+`unresolved` only by keeping further evidence of the rollback outside those disks, such as each journal's position in the node's
+row, and a restore of the store would remove that too. The assumption said that the store "already has" the end, which was true here
+before the deletion. It now says "still has". The checks do not waive this seed, so a long sweep reports it as a failure.
