@@ -168,3 +168,11 @@ answer `ended`. What remains looks like a power loss during the match, for which
 `unresolved` only by keeping further evidence of the rollback outside those disks, such as each journal's position in the node's
 row, and a restore of the store would remove that too. The assumption said that the store "already has" the end, which was true here
 before the deletion. It now says "still has". The checks do not waive this seed, so a long sweep reports it as a failure.
+
+## Late changes
+
+| Change | Verdict |
+| --- | --- |
+| `SlowOnlyStandbyIsReplaced` is an expected failure again. | Accepted only because it is one at d96e083e too, with the same scenario and seeds, and has its known issue. It did pass in between, so this reverts a claimed fix. Which change of the codec made it fail was not analysed. |
+| `DelayOfAllMachinesMovesNoMatch` is a new expected failure. | Accepted. It is deterministic, replaces no passing test, still runs the history checks, and has its known issue. |
+| Sweep seed 8100888: after the deletion of a row, a chosen id names the aborted first attempt of its creation. | By the file's account it is within A1, because the id is chosen and the store lost a commit. The reviewer did not trace it. Unlike 8003954 it looks avoidable, since an attempt that never ran a tick need not take the id. It has no test. |
