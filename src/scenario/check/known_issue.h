@@ -9,7 +9,7 @@ namespace tickwire {
 
 inline constexpr std::string_view kKnownIssuePrefix = "known issue ";
 
-// `test_name` is the expected-to-fail test by which README.md lists the bug. If it is empty,
+// `test_name` is the expected-to-fail test by which the manual lists the bug. If it is empty,
 // `failure` is returned unchanged.
 [[nodiscard]] inline std::string mark_known_issue(std::string_view test_name, std::string failure) {
   return test_name.empty()
