@@ -136,7 +136,7 @@ A model that wrote none of these changes compared each list with the diffs of `t
 
 | Test | Objection | State |
 | --- | --- | --- |
-| `snapshot_fuzzer` | After a loss or a rejected mutation it no longer compares any view, although a snapshot that decodes must still be exact. | Open |
+| `snapshot_fuzzer` | After a loss or a rejected mutation it no longer compares any view, although a snapshot that decodes must still be exact. | Fixed |
 | `LowRateLinkGetsChainedSnapshots…`, `ParityIsSentOnlyWhereLossSplitsSnapshots` | Their client requests no depth, unlike the shipped one. With a depth, the first gets 116 snapshots and fails its limit of 150. | Open |
 | `ShortQueueDoesNotHideCongestion` | Its rate is now fixed, and nothing asserts that the lower demand still exceeds it. | Open |
 | `FullClusterKeepsTheMinimumRateAfterAFault` | It moved to another seed, and then to another trigger, a drain during the burst. That is a valid expected failure of the same promise. But no test runs the former file: neither its 100 seeds that now pass, nor seed 9082518, which fails. | Open |

@@ -37,6 +37,7 @@ void run_session(FuzzedDataProvider& input) {
   World expected_view(world.share_layout());
   // After a mutation or a loss, the client may lack a baseline or hold other tables.
   bool is_intact = true;
+  bool has_accepted_mutation = false;
   for (int tick = 0; tick < kMaxTickCount && input.remaining_bytes() > 0; ++tick, source.step()) {
     loopback.record(world);
     loopback.encode_snapshots();
@@ -47,11 +48,12 @@ void run_session(FuzzedDataProvider& input) {
                                            ->decode(world.get_tick(), client.baseline,
                                                     mutate_payload(input, client.payload))
                                            .is_ok())) {
+      has_accepted_mutation = has_accepted_mutation || action == 1;
       continue;
     }
     const Status status = loopback.decode_snapshot(client, nullptr);
     check(status.is_ok() || !is_intact, status.get_message());
-    if (is_intact) {
+    if (status.is_ok() && !has_accepted_mutation) {
       project_view(world, *source.get_rule(), 0, expected_view);
       check(*client.decoder->get_newest_view() == expected_view, "the decoded view is wrong");
     }
