@@ -63,7 +63,8 @@ void run_session(FuzzedDataProvider& input) {
   loopback.record(world);
   Bytes payload;
   SnapshotEncoder(loopback.get_history()).encode(0, std::nullopt, payload);
-  SnapshotDecoder& decoder = *loopback.get_clients().front().decoder;
+  const auto clients = loopback.get_clients();
+  SnapshotDecoder& decoder = *clients.front().decoder;
   const Status status = decoder.decode(world.get_tick(), std::nullopt, payload);
   check(status.is_ok(), status.get_message());
   project_view(world, *source.get_rule(), 0, expected_view);
