@@ -55,3 +55,10 @@ machine would choose the same cores.
 ## Not resolved
 
 Link-time optimization with `-fno-plt` was compared on cores that turned out to be saturated, so that run says nothing.
+
+## After the encoder's later changes
+
+`peak_failover` at eea2bc31 against 4e4d7b94 is the first table of `docs/capacity.md`. At 8 matches per core, the CPU time fell from 1,880 to
+1,839 us, within the range of the runs, and is 1.26 times that of 0.4.0. The run at 5e1933f1 had 57.8 snapshots/s and 114 ms there, and
+43.6 snapshots/s and 153 (138 to 918) ms at 10. Afterwards the range coder lost its compiler extensions, so that the client is standard
+C++ again. The cost of that was not measured.

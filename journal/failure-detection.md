@@ -113,3 +113,21 @@ Five one-core nodes on an AMD EPYC VM, whose host withheld at most 0.5 s of CPU 
 So the short timeout did not apply in the final runs, and they were about one client frame slower than the fixed timeout. The cause was that the exception
 for `Game::restore` covered all matches on state frames, which the arena uses on real processes. It now excludes deterministic games: four small
 matches on a busy machine went from 134 to 50 ms at p50 (one run each). The simulator charges no time for a game process by default, and there the short timeout applies.
+
+## Real processes after that correction
+
+Five one-core nodes at a3cb12b4, three seeds each. The host withheld 96, 40 and 0.75 s of CPU time in the groups of the failure runs, and
+74, 24 and 1.6 s in those of the noisy runs, so only the third seed had a quiet host.
+
+| Workload | Gap p50, ms | Gap p99, ms | View lag p99.9, no exclusions, ms | Event lag p99, ms |
+| --- | --- | --- | --- | --- |
+| A paused node, 28 matches, a fixed 100 ms | 119, 119, 132 | 220, 197, 217 | 109.7, 107.2, 108.1 | 92, 92, 89 |
+| The same, adaptive | 85, 67, 66 | 235, 150, 132 | 190.7, 103.0, 102.4 | 157, 92, 91 |
+| 20 matches, adaptive | 67, 52, 50 | 138, 134, 116 | 102.6, 100.6, 101.9 | 88, 74, 73 |
+| 48 matches, one run, 29 snapshots/s | 100 | 208 | 165 | 128 |
+| A noisy node, 24 matches | 65, 51, 52 | 150, 117, 133 | 102.9, 101.8, 100.6 | 93, 89, 87 |
+| The same with 40 matches, one run | 62 | 148 | 127.5 | 106 |
+| No fault, 32 matches, 150 s | No primary change | | 99.8 | 91 |
+
+The run with 190.7 ms had 12 takeovers, of which about 5 were due. It was not diagnosed. Holding snapshots for fsyncs of up to 4 ms
+gave an event lag of 82 ms but cost view lag, and its code was not kept.

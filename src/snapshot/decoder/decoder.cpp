@@ -35,11 +35,11 @@ std::optional<PayloadParts> split_payload(ByteSpan payload) {
   const auto checksum = reader.read_fixed<Word>();
   const std::uint64_t window_code = reader.read_varint();
   const ByteSpan block = reader.read_sized_bytes();
-  if (!reader.is_ok()) {
+  if (!reader.is_ok() || window_code > UINT32_MAX) {
     return std::nullopt;
   }
-  return PayloadParts{checksum, window_code == 0, window_code == 0 ? 0 : window_code - 1, block,
-                      reader.get_remaining()};
+  const auto older_size = static_cast<std::size_t>(window_code == 0 ? 0 : window_code - 1);
+  return PayloadParts{checksum, window_code == 0, older_size, block, reader.get_remaining()};
 }
 
 Status make_malformed_error(Tick tick) {

@@ -32,10 +32,10 @@ void remove_additions(const PayloadTarget& target, Tick baseline, MaskSpan mask,
 
 // Overwrites a column of the view with that of `source`, and with zeros in free slots.
 void copy_column(const TypePlan& type, const ColumnPlan& column, const World& source, World& view) {
-  const std::uint16_t* __restrict generations =
+  const std::uint16_t* HWY_RESTRICT generations =
       WorldAccess::get_generations(view).data() + type.range.first_index;
-  const std::int32_t* __restrict input = source.get_words().data() + column.first_word;
-  std::int32_t* __restrict output = WorldAccess::get_words(view).data() + column.first_word;
+  const std::int32_t* HWY_RESTRICT input = source.get_words().data() + column.first_word;
+  std::int32_t* HWY_RESTRICT output = WorldAccess::get_words(view).data() + column.first_word;
   const std::size_t stride = type.range.stride;
   for (std::size_t slot = 0; slot < stride; ++slot) {
     output[slot] = input[slot] & (generations[slot] != 0 ? -1 : 0);

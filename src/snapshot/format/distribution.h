@@ -22,7 +22,7 @@ constexpr Word get_first_magnitude(unsigned token) {
 }
 // Requires `magnitude <= 2^31`.
 constexpr unsigned to_token(Word magnitude) {
-  const auto offset_bits = static_cast<unsigned>(30 - __builtin_clz(magnitude | 2));
+  const auto offset_bits = static_cast<unsigned>(30 - std::countl_zero(magnitude | 2));
   return 2 * offset_bits + (magnitude >> offset_bits);
 }
 constexpr Word get_magnitude(std::int32_t value) {

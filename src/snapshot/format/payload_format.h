@@ -19,7 +19,7 @@ inline constexpr std::uint32_t kTableProbability = make_probability(64);
 
 // The generations of a type's objects are close to each other, and grow during a match.
 struct GenerationModel {
-  [[gnu::always_inline]] void write_generation(RangeWriter& writer, std::uint16_t generation) {
+  HWY_INLINE void write_generation(RangeWriter& writer, std::uint16_t generation) {
     const auto difference = static_cast<std::int16_t>(generation - centre);
     writer.write_flag(difference == 0, is_at_centre);
     if (difference != 0) {

@@ -6,10 +6,9 @@
 #include <cmath>
 
 #include "common/bit_stream.h"
+#include "snapshot/format/wide_arithmetic.h"
 
 namespace tickwire {
-
-__extension__ using UnsignedInt128 = unsigned __int128;
 
 // A part of [0, 1), in units of 2^-64.
 struct Interval {
@@ -40,44 +39,39 @@ struct FlagModel {
   std::uint8_t count = 0;
 };
 
-inline std::uint64_t multiply_high(std::uint64_t left, std::uint64_t right) {
-  return static_cast<std::uint64_t>(UnsignedInt128{left} * right >> 64);
-}
-
 // Does not check the size of its output. It accesses one byte before it, and 8 bytes after it.
 class RangeWriter {
  public:
   explicit RangeWriter(std::byte* output) : begin_(output), position_(output) {}
 
   // Requires `interval.width >= kMinIntervalWidth`.
-  [[gnu::always_inline]] void write_interval(Interval interval) {
+  HWY_INLINE void write_interval(Interval interval) {
     narrow_range(multiply_high(range_, interval.low), multiply_high(range_, interval.width));
   }
 
   // Writes the symbol that has `[first, first + count)` of `2^bit_count` units, up to 2^32.
-  [[gnu::always_inline]] void write_units(std::uint64_t first, std::uint64_t count,
-                                          unsigned bit_count) {
+  HWY_INLINE void write_units(std::uint64_t first, std::uint64_t count, unsigned bit_count) {
     const std::uint64_t unit = range_ >> bit_count;
     narrow_range(unit * first, unit * count);
   }
 
-  [[gnu::always_inline]] void write_bits(std::uint32_t value, unsigned bit_count) {
+  HWY_INLINE void write_bits(std::uint32_t value, unsigned bit_count) {
     write_units(value, 1, bit_count);
   }
 
   // `probability` is that of true. False comes first, so a few false flags alone take no byte.
-  [[gnu::always_inline]] void write_flag(bool value, std::uint32_t probability) {
+  HWY_INLINE void write_flag(bool value, std::uint32_t probability) {
     const std::uint32_t false_units = make_probability(1) - probability;
     write_units(false_units & (0U - value), value ? probability : false_units, kProbabilityBits);
   }
 
-  [[gnu::always_inline]] void write_flag(bool value, FlagModel& model) {
+  HWY_INLINE void write_flag(bool value, FlagModel& model) {
     write_flag(value, model.probability);
     model.record_value(value);
   }
 
   // An exponential-Golomb code.
-  [[gnu::always_inline]] void write_number(std::uint32_t value) {
+  HWY_INLINE void write_number(std::uint32_t value) {
     const std::uint64_t biased = std::uint64_t{value} + 1;
     const auto suffix_bits = static_cast<unsigned>(std::bit_width(biased >> 1));
     // The prefix is a run of zeros and a one. The longest has no one.
@@ -95,11 +89,13 @@ class RangeWriter {
   }
 
  private:
-  [[gnu::always_inline]] void add_to_low(std::uint64_t offset) {
+  HWY_INLINE void add_to_low(std::uint64_t offset) {
     auto* byte = reinterpret_cast<std::uint8_t*>(position_) - 1;
+    const std::uint64_t old_low = low_;
     low_ += offset;
-    unsigned carry = low_ < offset ? 1 : 0;
-    asm("" : "+r"(carry));  // Prevents a branch, which would often be mispredicted.
+    // A comparison would become a branch, which would often be mispredicted.
+    const auto carry =
+        static_cast<unsigned>(((old_low & offset) | ((old_low | offset) & ~low_)) >> 63);
     const unsigned sum = *byte + carry;
     *byte = static_cast<std::uint8_t>(sum);
     if (sum > UINT8_MAX) [[unlikely]] {
@@ -108,11 +104,11 @@ class RangeWriter {
     }
   }
 
-  [[gnu::always_inline]] void narrow_range(std::uint64_t offset, std::uint64_t range) {
+  HWY_INLINE void narrow_range(std::uint64_t offset, std::uint64_t range) {
     add_to_low(offset);
-    const std::uint64_t bytes = __builtin_bswap64(low_);
+    const std::uint64_t bytes = reverse_bytes(low_);
     std::memcpy(position_, &bytes, sizeof bytes);
-    const int shift = __builtin_clzll(range) & 56;
+    const int shift = std::countl_zero(range) & 56;
     position_ += shift / 8;
     low_ <<= shift;
     range_ = range << shift;
@@ -133,7 +129,7 @@ class RangeReader {
 
   // Returns a point of the next interval.
   [[nodiscard]] std::uint64_t peek_point() const {
-    return static_cast<std::uint64_t>((UnsignedInt128{code_} << 64 | ~std::uint64_t{0}) / range_);
+    return divide_wide(std::min(code_, range_ - 1), ~std::uint64_t{0}, range_);
   }
   void skip_interval(Interval interval) {
     narrow_range(multiply_high(range_, interval.low), multiply_high(range_, interval.width));
@@ -198,7 +194,7 @@ class RangeReader {
     } else if (index < input_.size()) {
       std::memcpy(&bytes, &input_[index], input_.size() - index);
     }
-    return __builtin_bswap64(bytes);
+    return reverse_bytes(bytes);
   }
 
   void narrow_range(std::uint64_t offset, std::uint64_t range) {
@@ -207,7 +203,7 @@ class RangeReader {
       has_failed_ = true;
       code_ = 0;
     }
-    const int shift = __builtin_clzll(range) & 56;
+    const int shift = std::countl_zero(range) & 56;
     code_ = code_ << shift | load_bytes(byte_index_ + 8) >> 1 >> (63 - shift);
     range_ = range << shift;
     byte_index_ += static_cast<std::size_t>(shift / 8);

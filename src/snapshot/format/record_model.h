@@ -99,15 +99,15 @@ inline OrientedValue orient_value(bool has_raw_sign, std::int32_t regressor,
 }
 
 // Writes `input` of the value `value_index` for each row.
-[[gnu::always_inline]] inline void compute_inputs(ModelInput input, Word radius,
-                                                  const RecordFormat& format,
-                                                  std::size_t value_index, const RecordRows& rows,
-                                                  std::int32_t* __restrict output) {
+HWY_INLINE HWY_FLATTEN void compute_inputs(ModelInput input, Word radius,
+                                           const RecordFormat& format, std::size_t value_index,
+                                           const RecordRows& rows,
+                                           std::int32_t* HWY_RESTRICT output) {
   const auto* predictions = reinterpret_cast<const Word*>(rows.get_predictions(input.source));
   const auto* residuals = reinterpret_cast<const Word*>(rows.get_residuals(input.source));
   const auto* ages = reinterpret_cast<const Word*>(rows.get_ages());
   const std::size_t row_count = rows.row_count;
-  const auto fill_output = [&](auto compute) __attribute__((always_inline)) {
+  const auto fill_output = [&](auto compute) {
     for (std::size_t row = 0; row < row_count; ++row) {
       output[row] = static_cast<std::int32_t>(compute(row));
     }

@@ -62,9 +62,9 @@ struct GapCode {
 
 // `members` is a subset of `set`, and `slots` lists it. This is inline so that the instruction set
 // of its caller applies.
-[[gnu::always_inline]] inline void write_subset(RangeWriter& writer, SubsetModel& model,
-                                                ConstMaskSpan set, const std::uint64_t* members,
-                                                std::span<const std::uint16_t> slots) {
+HWY_INLINE HWY_FLATTEN void write_subset(RangeWriter& writer, SubsetModel& model, ConstMaskSpan set,
+                                         const std::uint64_t* members,
+                                         std::span<const std::uint16_t> slots) {
   constexpr std::size_t kExplicitCodeBits = 14;
   std::array<std::uint16_t, kMaxBlockCount> block_ranks;
   std::size_t set_size = 0;
@@ -89,14 +89,14 @@ struct GapCode {
   }
   model.record_sample(density);
   // Returns the rest of `gap`, which is below the longest.
-  const auto split_gap = [&](std::size_t gap) __attribute__((always_inline)) {
+  const auto split_gap = [&](std::size_t gap) {
     for (; gap >= code.get_max_gap(); gap -= code.get_max_gap()) {
       writer.write_units(0, code.count_tail_units(code.get_max_gap()), code.get_unit_bits());
     }
     return gap;
   };
   std::size_t next_rank = 0;
-  const auto write_slot = [&](std::size_t slot) __attribute__((always_inline)) {
+  const auto write_slot = [&](std::size_t slot) {
     const std::size_t rank =
         block_ranks[slot / 64] +
         static_cast<std::size_t>(std::popcount(set[slot / 64] & make_low_mask(slot % 64)));

@@ -1,5 +1,7 @@
 #include "snapshot/format/window_code.h"
 
+#include <hwy/base.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -100,8 +102,8 @@ class EquationSystem {
 void fold_older_bytes(ByteSpan older, Tick tick, std::span<std::byte> block) {
   for_each_run(older.size(), block.size(), tick,
                [&](std::size_t older_offset, std::size_t block_offset, std::size_t size) {
-                 const std::byte* __restrict source = older.data() + older_offset;
-                 std::byte* __restrict target = block.data() + block_offset;
+                 const std::byte* HWY_RESTRICT source = older.data() + older_offset;
+                 std::byte* HWY_RESTRICT target = block.data() + block_offset;
                  for (std::size_t index = 0; index < size; ++index) {
                    target[index] ^= source[index];
                  }
