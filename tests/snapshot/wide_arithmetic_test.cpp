@@ -2,19 +2,22 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
+#include <algorithm>
+
+#include "common/entropy.h"
 
 namespace tickwire {
 namespace {
 
 TEST(WideArithmeticTest, DivisionAgreesWithThatOfTheCompiler) {
   __extension__ using UnsignedInt128 = unsigned __int128;
-  std::mt19937_64 random(1);
+  SeededEntropy entropy(1);
   // Runs of zeros and ones give the estimates that need a correction.
   const auto draw_value = [&] {
-    const std::uint64_t value = random() >> (random() % 64);
-    const std::uint64_t shifted = value << (random() % 2 == 0 ? 0 : random() % 64);
-    return random() % 2 == 0 ? shifted : ~shifted;
+    const std::uint64_t value = entropy.draw_id() >> (entropy.draw_id() % 64);
+    const std::uint64_t shifted = value
+                                  << (entropy.draw_id() % 2 == 0 ? 0 : entropy.draw_id() % 64);
+    return entropy.draw_id() % 2 == 0 ? shifted : ~shifted;
   };
   for (int count = 0; count < 300'000; ++count) {
     const std::uint64_t divisor = std::max<std::uint64_t>(draw_value(), 1);
