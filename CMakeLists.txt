@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tickwire VERSION 0.4.0 LANGUAGES C CXX
+project(tickwire VERSION 0.5.0 LANGUAGES C CXX
         DESCRIPTION "Authoritative game state server with hot standbys, and its client library")
 
 include(CMakeDependentOption)

@@ -17,3 +17,6 @@ pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
 target_link_libraries(udp_send_bench PRIVATE PkgConfig::uring)
 target_compile_definitions(store_bench PRIVATE TICKWIRE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 target_link_libraries(store_bench PRIVATE CLI11::CLI11)
+target_compile_definitions(broadcast_bench PRIVATE TICKWIRE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
+  TICKWIRE_BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+add_dependencies(broadcast_bench tickwire)

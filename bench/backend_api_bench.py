@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Measures the completion feed, the list's filters and waiting requests on a local cluster.
+"""Measures the completion feed, the list's filters, waiting requests and the example backend.
 
-The cluster has a PostgreSQL primary and two standbys. Every answer is checked.
+The local cluster has a PostgreSQL primary and two standbys. Every answer is checked.
 """
 import argparse
 import asyncio
@@ -10,8 +10,10 @@ import pathlib
 import random
 import re
 import resource
+import runpy
 import signal
 import subprocess
+import tempfile
 import time
 import urllib.parse
 from typing import Any, Optional
@@ -25,8 +27,8 @@ class Cluster:
     def __init__(self, description: Json):
         self.store_url: str = description["store_url"]
         self.nodes = [urllib.parse.urlsplit(node["api_url"]) for node in description["nodes"]]
-        key_directory = pathlib.Path(description["key_directory"])
-        self.credential = (key_directory / "admin.credentials").read_text().strip()
+        self.key_directory = pathlib.Path(description["key_directory"])
+        self.credential = (self.key_directory / "admin.credentials").read_text().strip()
 
     async def fetch_text(self, node_index: int, path: str, body: Optional[Json] = None) -> str:
         node = self.nodes[node_index]
@@ -98,6 +100,35 @@ async def measure_feed(cluster: Cluster, match_count: int, event_count: int) -> 
     await asyncio.gather(*acknowledgements)
     print_latencies(f"end request to feed, {event_count} events of 508 bytes", latencies)
     print_latencies("  from the match's end time", latencies_after_decision)
+
+
+async def measure_backend(cluster: Cluster, event_count: int) -> None:
+    """Lists the example backend's requests for a match of 64 seats, whose events all score."""
+    backend = runpy.run_path(str(pathlib.Path(__file__).parents[1] / "examples/backend/backend.py"))
+    api = backend["TickwireApi"]([cluster.nodes[0].geturl()], cluster.key_directory, None)
+    send_request = api.send_request
+
+    def send_timed_request(path: str, body: Optional[Json], timeout_s: float) -> Json:
+        start_time = time.monotonic()
+        response: Json = send_request(path, body, timeout_s)
+        print(f"{path.partition('?')[0]}: {1000 * (time.monotonic() - start_time):.0f} ms")
+        assert "events" not in response or len(response["events"]) == event_count
+        return response
+
+    api.send_request = send_timed_request
+    tickets = {f"player-{index}": backend["Ticket"](f"player-{index}") for index in range(64)}
+    backend["Matchmaker"](api, len(tickets), 0, SMALL_WORLD).create_match(dict(tickets))
+    path = "matches/" + tickets["player-0"].assignment.get()["match_id"]
+    for first in range(0, event_count, 64):
+        await asyncio.gather(*(cluster.call(1, f"{path}/commands", {"command": f"say {index:016}"})
+                               for index in range(first, min(first + 64, event_count))))
+    await cluster.call(1, f"{path}/end", {})
+    entry = api.get("completions", wait_s=30)["completions"][0]
+    with tempfile.TemporaryDirectory() as directory:
+        payouts = backend["PayoutService"](api, backend["Ledger"](f"{directory}/ledger"),
+                                           "announcement", "text")
+        payouts.settle_match(entry["match"], entry["result"])
+    assert (await cluster.call(1, path))["is_result_acknowledged"]
 
 
 async def measure_filters(cluster: Cluster, row_count: int) -> None:
@@ -208,8 +239,9 @@ async def measure_waiting(cluster: Cluster, request_count: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("tickwire", help="the path of the tickwire command")
-    parser.add_argument("measurement", choices=("feed", "filters", "waiting"))
-    parser.add_argument("--count", type=int, help="matches (600), rows (570000) or requests (4000)")
+    parser.add_argument("measurement", choices=("feed", "backend", "filters", "waiting"))
+    parser.add_argument("--count", type=int,
+                        help="matches (600), events (12000), rows (570000) or requests (4000)")
     parser.add_argument("--events", type=int, default=0, help="for feed: the events of each match")
     arguments = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, 2 * resource.getrlimit(resource.RLIMIT_NOFILE)[1:])
@@ -220,6 +252,8 @@ def main() -> None:
             cluster = Cluster(json.loads(process.stdout.readline()))
             if arguments.measurement == "feed":
                 asyncio.run(measure_feed(cluster, arguments.count or 600, arguments.events))
+            elif arguments.measurement == "backend":
+                asyncio.run(measure_backend(cluster, arguments.count or 12_000))
             elif arguments.measurement == "filters":
                 asyncio.run(measure_filters(cluster, arguments.count or 570_000))
             else:

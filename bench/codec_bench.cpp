@@ -94,10 +94,16 @@ void add_options(CLI::App& command, const GameDefinition& game, Arguments& argum
       .add_option("--batch-ticks", arguments.options.batch_tick_count,
                   "Ticks to encode before decoding; with 1, all caches are cold")
       ->check(CLI::Range(1, 600));
+  CLI::Option* const cold_match_count =
+      command
+          .add_option("--cold-match-count", arguments.cold_match_count,
+                      "Only time the encoding of this many matches in turn, with cold caches")
+          ->check(CLI::Range(1, 64));
   command
-      .add_option("--cold-match-count", arguments.cold_match_count,
-                  "Only time the encoding of this many matches in turn, with cold caches")
-      ->check(CLI::Range(1, 64));
+      .add_option("--snapshot-rate", arguments.options.snapshot_rate,
+                  "Snapshots per 60 ticks, as under load control")
+      ->check(CLI::Range(Tick{20}, kBenchTickRate))
+      ->needs(cold_match_count);
   command.add_flag("--no-avx512", arguments.disables_avx512, "Limit the codec to AVX2");
   command.add_flag("--breakdown", arguments.options.prints_breakdown,
                    "Print the bytes by type and field to standard error");

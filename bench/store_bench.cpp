@@ -109,11 +109,35 @@ class Benchmark {
   void fill_store() {
     const Status status = initialize_store(store_);
     check(status.is_ok(), status.get_message());
-    query_primary(fmt::format(R"(INSERT INTO tickwire_matches
-        SELECT md5(number::TEXT), 0, 1, 2, 'ended', '\x{:02x}', 1, 1, number
-        FROM generate_series(1, {}) AS number)",
-                              fmt::join(serialize(ended_), ""), options_.row_count));
-    query_primary("VACUUM ANALYZE tickwire_matches");
+    // The initial rows are copies of a real match's rows. Sorted insertions are fastest, and the
+    // fill factor gives their indexes the size that random insertions would.
+    StoreClient client(store_);
+    finish_match(client, ~std::uint64_t{0});
+    read_feed(client, 0);
+    const std::string copies = fmt::format(
+        R"((SELECT md5(number::TEXT) COLLATE "C" AS id, number FROM generate_series(1, {}) AS number) AS copies)",
+        options_.row_count);
+    const auto fill_table = [&](const std::string& table, const std::string& query) {
+      return std::jthread([=, this] {
+        query_primary(fmt::format(R"(SET session_replication_role = replica; SET work_mem = '1GB';
+            ALTER INDEX {0}_pkey SET (fillfactor = 70); INSERT INTO {0} {1};
+            ALTER INDEX {0}_pkey RESET (fillfactor))",
+                                  table, query));
+        query_primary("VACUUM ANALYZE " + table);
+      });
+    };
+    std::array fillers{
+        fill_table("tickwire_matches",
+                   "SELECT id, 0, incarnation, revision, phase, record, result_revision, "
+                   "is_complete, number FROM tickwire_matches, " +
+                       copies),
+        fill_table("tickwire_search_keys",
+                   "SELECT search_key, id FROM tickwire_search_keys, " + copies + " ORDER BY 1, 2"),
+        fill_table(
+            "tickwire_completions",
+            "SELECT id, 0, state, -number FROM tickwire_completions, " + copies + " ORDER BY 1")};
+    std::ranges::for_each(fillers, &std::jthread::join);
+    latencies_ms_.clear();
     query_primary("CHECKPOINT");
   }
 

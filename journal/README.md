@@ -15,6 +15,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Snapshot bytes](snapshot-bytes.md)
 - [The chunk stream, its window code and its models](chunk-stream.md)
 - [Lag with the chunk stream](chunk-stream-lag.md): what kept the view lag of thin links, lossy links and takeovers.
+- [The speed of the chunk stream](chunk-stream-speed.md): one list per subset, a vectorized fitter, and floors.
 - [Encoder and decoder CPU](encoder-cpu.md)
 - [The encoder with cold caches](encoder-batches.md)
 - [The encoder and the decoder, by instruction count](encoder-instructions.md)
@@ -25,6 +26,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The send budget: no spiral, and no reaction to random loss](link-budget.md)
 - [Cellular and thin links: deltas against snapshots in flight](cellular-links.md)
 - [Thin links and short queues](thin-links.md)
+- [The window code on a full link](full-link-window.md)
+- [Two paths for one client](two-paths.md)
 - [When to send events](event-lane.md)
 - [A backlog of events](event-backlog.md)
 - [The input buffer](input-buffer.md)
@@ -32,6 +35,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A stream transport for players without UDP](websocket.md)
 - [The client in a browser](browser-client.md)
 - [The format of a demo](demos.md)
+- [Broadcasts](broadcast.md)
+- [Following another player's view](following.md)
 - [The cost of a client, and of a bot](client-cpu.md)
 - [Cipher and keys](cipher-and-keys.md)
 - [One send policy: a capacity estimate, chained deltas and a cap](send-policy.md)
@@ -87,6 +92,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A quorum read before every answer](quorum-reads.md)
 - [One SQL store, and the import of old clusters](sql-store.md)
 - [The sweep of per-match consensus](sweep-0.5.md)
+- [Voters that outlive a restart, and other late findings](restored-voters.md)
 - [The lists of deleted and ported tests, and their review](test-changes/review.md)
 
 ## Nodes and the fleet
@@ -112,6 +118,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A node with other cluster keys](key-mismatch.md)
 - [A soak with match turnover and faults](soak.md)
 - [One capacity policy](capacity-policy.md)
+- [Load control on hosts that withhold CPU time](shared-hosts.md)
+- [Where the view lag above the ideal sender goes](view-lag-budget.md)
 - [Ablations of the capacity code](capacity-ablations.md)
 - [Why a worker's ticks started late](worker-stalls.md)
 - [Which side of a link is slow](peer-delay.md)
@@ -127,6 +135,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Creations that lengthen their own queue](creation-queue.md)
 - [Naming the cause, and staying reachable](unready-nodes.md)
 - [Version 0.3 on real machines](real-machines-0.3.md)
+- [A whole region on separate machines](region.md)
 - [A server API for engines](server-c-api.md)
 
 ## Testing and packaging
@@ -141,6 +150,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The sweep of version 0.3](sweep-0.3.md)
 - [The sweep of version 0.4](sweep-0.4.md)
 - [The check of version 0.4 after its last fixes](release-check-0.4.md)
+- [The scenarios and the simulated figures of 0.5.0](release-check-0.5.md)
 - [An independent check of consensus and the store](control-plane-check.md)
 - [The independent check of the promises for 0.5](promise-check-0.5.md)
 - [Scenario files that reproduce faults, open and fixed](open-faults)
@@ -157,6 +167,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A target for production servers](production-target.md)
 - [Test code in a production server](test-only-code.md)
 - [The 0.3 manual on a fresh machine](new-reader-trial-0.3.md)
+- [The 0.5 manual, from the installed package](new-reader-trial-0.5.md)
 - [A client that is one file](self-contained-client.md)
 - [The bounds of version 0.3, and what is left](bounds-0.3.md)
 

@@ -8,8 +8,9 @@ The frame advances the match's tick, because a successor without a standby must 
 a tick beyond the event limit appended its events before it failed, so the limit is now checked first.
 
 **Command ids.** The table is replicated state, so checkpoints carry it. An unbounded table makes a checkpoint grow with the
-match's age, and a fixed count silently applies a command twice under load. So it keeps 1 MiB, evicts only ids older than
-10 minutes, and otherwise refuses new ids. A repeat after the replicas have closed gets no reply, because the store lacks it.
+match's age, and a fixed count silently applies a command twice under load. So it keeps 1 MiB, and then refuses new ids. It first evicted
+ids older than 10 minutes, and the independent check got a purchase applied twice that way. Keeping a hash of each evicted id would only move
+the limit, and would need a second kind of answer. A repeat after the replicas have closed gets no reply, because the store lacks it.
 
 **Kicks.** Comparing wall times depends on two clocks. Comparing ticks fails when a failover undoes the token's tick. So a
 token and a kick are ordered by (term, tick). A lagging standby that issues a token during a failover may not know the kick

@@ -35,3 +35,22 @@ needed 264 s for 221 s of CPU time; now a batch waits only for the threads that 
 **The real remedy was a model.** A twentieth of the fleet, with a store that is 20 times slower, takes
 20 s. In the second of the zone loss it made 364 requests against 6,936 / 20 of the full run, and its
 longest queue was 570 ms against 553 ms.
+
+## With a list of nodes on every node
+
+The file then exceeded 90 GB. I expected the lists to dominate, and they were only one of three parts. From heaptrack, with 1,600
+nodes and 1,600 matches, after the change below (8.0 GB):
+
+| Part | Size |
+| --- | --- |
+| A match | About 2.4 MB, of which 1.1 MB is reserved for the samples of its code tables, and mostly untouched |
+| A node's peers: two ciphers, a replay window and a buffer for each of about 470 | 2.1 MB per node |
+| The saved list | 0.17 kB per pair of nodes |
+
+| Change | Result |
+| --- | --- |
+| Simulated nodes share equal records, the table is a sorted vector, and the announcer keeps no entry for an unconfirmed peer. | About 0.2 kB per pair instead of 0.8, by the sizes of the types. Not measured alone. |
+| A change of load reuses the list's counts, and a witness search selects three nodes instead of sorting all. | No step on a tick thread exceeds linear time. Not measured alone. |
+| A table reserves its samples only once it is busy. | Reverted: the encoder then allocates in its steady state. |
+| 4,000 nodes, after the first two changes | `bad_alloc` at the limit of 50 GB, after 6.5 minutes |
+| 1,000 nodes with four workers each | Passed in 22 minutes and 22 GB. The file now has this layout. |

@@ -68,3 +68,44 @@ previous world instead of copying it, 4 us, which leaves another match's data in
 
 - That the frame's varints and the delta were bound by mispredicted branches. They are bound by cache misses on their code and data.
 - That the futex would remove most of the kernel's 60 us. The scheduler's part remains.
+
+## The core of the round trip
+
+On [separate machines](region.md), a saturated worker was on a core for only 63% of its time. Per match tick, it waited 249 us in the run queue, and its game 147 us. A futex
+wakes the game on another idle core, and a virtual core that has halted can take long to resume.
+
+The worker now binds itself and the sleeping game to its current core. The game restores its affinity when it wakes up, and the worker after the response. Unlike pinning, this
+needs no setting, and a game's threads inherit every core. It costs seven short system calls, and one on a node with a single core.
+
+Three nodes of four workers, 84 full matches with 97% light bots, on idle family 25 VMs. Each cell has three runs, alternately with its unbound row.
+
+| Cores | Variant | us per match tick | Snapshots/s | Tick start delay p99, ms | View lag p99.9, ms |
+| --- | --- | --- | --- | --- | --- |
+| Four per node | Unbound | 2,010, 1,998, 1,981 | 59.3, 59.6, 59.7 | 4.0, 3.9, 4.0 | 105, 103, 104 |
+| | Always bound (d68868c0) | 1,985, 1,916, 1,855 | 57.8, 57.0, 56.7 | 17, 25, 22 | 113, 134, 116 |
+| Four per node | Unbound | 1,902, 1,856, 1,865 | 57.2, 59.8, 59.1 | 7.0, 4.0, 4.6 | 113, 103, 106 |
+| | **Unless the worker has waited 0.5 ms for its core** (ec19d58d) | 1,891, 1,851, 1,788 | 59.6, 59.9, 59.9 | 3.9, 3.6, 3.1 | 103, 103, 102 |
+| All 32, with the bots | Unbound | 1,965, 1,897, 1,827 | 60.0 | 3.0, 1.9, 1.7 | 103, 102, 102 |
+| | **The same rule** | 1,880, 1,889, 1,848 | 60.0 | 2.0, 2.3, 1.9 | 102, 101, 102 |
+
+The host withheld 11 core-seconds in the first unbound run of the third and fifth rows, and at most 3 in any other.
+
+**A wrong guess:** that the load balancer would separate two workers that meet on one core. The first version was landed because it saved 4% of the workers' CPU time on a machine
+without idle cores. On the idle one it multiplied the tick delay by five. The probable reason is that a busy worker rarely sleeps, so its wake-up after each game tick was what
+moved it to a free core. The second version reads the worker's wait from `/proc/thread-self/schedstat`, and leaves that wake-up to the kernel after a long one.
+
+On an idle host the gain is small: the mean tick start delay with four cores fell from 0.8-1.6 to 0.4-0.6 ms. The case for which it was built, a host that resumes virtual cores late, has
+not been measured with this change alone.
+
+## Which frames for the arena
+
+The policy times the game's step together with its round trip. That is above the break-even time on real processes, and below it in the simulator. `peak_failover` with 8 matches
+per core and 75% light bots, three runs each on an idle family 25 VM:
+
+| Frames | us per match tick | Failover gap p50, ms | p99, ms | View lag p99.9 without exclusions, ms |
+| --- | --- | --- | --- | --- |
+| **State, which the policy selects** | 1,749, 1,838, 1,749 | 81, 67, 68 | 233, 149, 164 | 123, 109, 111 |
+| Input, forced | 1,874, 1,883, 1,750 | 65, 50, 66 | 151, 132, 137 | 120, 105, 111 |
+
+Two clusters on the same cores of a Xeon VM gave 1.063, 0.987 and 1.030 for input frames. So the policy selects the kind with less CPU time, by about 3%, and it stays. Input frames
+have half the bytes, and their standby needs no restore, which may explain the shorter gap. Where traffic between zones is billed, they are probably the cheaper kind.

@@ -24,3 +24,18 @@ would treat every burst of known costly matches as a cold start.
 
 One guess was wrong: a node became ready as soon as its keys were corrected, and a test found it missing from its peers' lists. It now
 waits for its announcement.
+
+## Fewer heartbeats
+
+The first limit was 1,000 cycles per second. Each is two replicated transactions, so 200 idle nodes cost PostgreSQL most of a core.
+The limit is now 50, with an interval of at most 20 s, and a reconciliation is reported after two intervals. Loads were already older than that.
+
+| Three servers under 200 idle nodes, real, alternating | % of a core |
+| --- | --- |
+| 1,000 cycles per second | 110 (the host withheld 403 s), 61, 71 |
+| 50 cycles per second | 25, 27, 24 |
+
+400 nodes took 44 to 50%, not the same as 200. The benchmark measures the first 3 s, which include the short intervals of nodes that
+knew few peers; a later period was not measured. One transaction per cycle would halve the cost again. It was not built, because the
+check for a duplicate name lies between the read and the write. The price of the longer interval is that a dead node is marked after
+80 s instead of 10 s at 1,000 nodes, which only orders the probes.

@@ -1,6 +1,6 @@
 # Version 0.3 on real machines
 
-All figures are from real processes on VMs of shared hosts. `docs/scale.md` has the set-ups and the final figures. All runs here took about 460 core-hours.
+All figures are from real processes on VMs of shared hosts. The last section has the set-ups and the final figures. All runs here took about 460 core-hours.
 
 ## Twelve servers with ten full matches each
 
@@ -100,3 +100,83 @@ These stood in `docs/scale.md`. The columns for 49 and 92 servers are second run
 | First run: p99.9 above the ideal sender's; its target, ms | | **55.0**; 27.3 | 35.3; 37.8 |
 | First run: client seconds below 20 snapshots | | **69** | **2** |
 
+
+## The final figures of 0.3.0
+
+These stood in `docs/scale.md`.
+
+### Real machines
+
+Servers and bots are real processes on separate AMD EPYC VMs, on shared hosts whose speeds differ by a factor of two.
+Twelve servers have 8 cores and four workers each, and twenty bot machines with 5 cores play six matches each. Three VMs
+run etcd with TLS. Software tunnels with an MTU of 1,500 bytes join the VMs, and use their cores.
+
+Every player has 10% burst loss and a round trip of 40 to 200 ms. One server is killed at full load, and stays down.
+Every input, event and view is [checked](../docs/scenarios.md#several-machines).
+
+```sh
+tickwire bots scenarios/scale.toml --set match.start_spread_s=8 --set warmup_s=14 --set duration_s=24 \
+    --set link.mtu=1500 --shard I/20 --threads 4 --api-url ALL_NODES --key-directory keys --history history
+```
+
+The two versions ran alternately on the same VMs. Each cell lists three runs, and includes all machines.
+
+| | 0.2.0 | 0.3.0 |
+| --- | --- | --- |
+| View lag p50, ms; an ideal sender has 14.4 | 25.5 / 25.0 / 22.6 | 24.5 / 23.7 / 22.8 |
+| View lag p99.9 of all players, ms; an ideal sender has 93 to 94 | 207 / 122 / 110 | 112 / 118 / 110 |
+| The same on the median bot machine | 115 / 118 / 110 | 110 / 114 / 107 |
+| The same on the worst bot machine | 2,017 / 176 / 122 | 131 / 133 / 126 |
+| How late the bots themselves sent at p99.9, ms | 4 / 3 / 4 | 4 / 3 / 17 |
+| Client seconds below 20 snapshots | 69 / 0 / 0 | 0 / 0 / 0 |
+| Failover gap p99, ms | 1,349 / 217 / 201 | 218 / 218 / 232 |
+| Packets per second that a server sends, thousands | 74 / 73 / 72 | 60 / 59 / 59 |
+| Packets per second that it receives, thousands | 31 / 32 / 35 | 35 / 36 / 36 |
+| Downlink per player, kbit/s | 719 / 711 / 701 | 687 / 682 / 679 |
+| CPU of the nodes per match tick, us | 2,188 / 2,134 / 2,022 | 2,105 / 2,094 / 2,021 |
+
+The hosts were contended: in every run, the worst server lost 1.4 to 2.3 of its cores to other tenants. CPU time and
+packets are measured over 8 s before the kill. CPU time includes the kernel's share of sending into the tunnel, so it is
+not comparable with [figures from one machine](../docs/capacity.md). The scheduled times are uncertain by about 1 ms.
+[Deployment](../docs/deployment.md#sizing) derives machine sizes.
+
+Most of the view lag above the ideal sender's is spent in the tunnels. These medians come from [a trace of every
+tick](real-machines-0.3.md#where-the-8-ms-go-and-four-attempts-on-them), in two runs with four such servers.
+On your own cluster, the nodes' [histograms](../docs/monitoring.md#metrics) show the first four parts.
+
+| Part | ms |
+| --- | --- |
+| The tick starts late | 0.1 |
+| Simulation, until the frame is sent | 0.2 |
+| The round trip to a standby, during which the snapshots are encoded (0.4 ms) | 2.1 to 2.3 |
+| The wait for the fsync of the tick's events | 0.3 to 0.4 |
+| Encrypting and sending the snapshots of all 64 players | 0.6 |
+| The remainder: the tunnels to the bots, and serialization on the player's link | 3.9 to 4.0 |
+
+Release 0.2.0 was also run on up to 92 such servers with 58,880 players, at the same cost per match and with a p99.9
+view lag of 114 to 127 ms. [The design journal](real-machines-0.3.md) has those runs.
+
+### A region's match count
+
+4,000 full matches do not fit the machines that were available, so this run has 4,000 small ones, of two players and
+about twenty objects. 400 servers with 2 cores and one worker are in three zones. Three etcd members with 8 cores use
+TLS, and twenty machines run the bots:
+
+```sh
+tickwire bots scenarios/region.toml --shard I/20 --threads 3 --api-url ALL_NODES --key-directory keys --history history
+```
+
+The matches are created within 20 s. Then one server is killed, 12 s later ten of one zone, and 12 s later a whole other
+zone of 133.
+
+| One run, on real machines | |
+| --- | --- |
+| Primary changes | 1,545 |
+| Failover gap p50 / p99 / max, mostly from the zone | 504 / 767 / 851 ms |
+| Longest time without an input acknowledgement in a failover | 977 ms |
+| Inputs; event deliveries; views checked, millions | 38.2; 1.2; 34.2 |
+| Violations, aborts, refusals, disconnects, late resumptions | 0 |
+| View lag p50 / p99 / p99.9 | 22 / 79 / 108 ms |
+
+This shows that placement, failure detection and etcd work at a region's count of machines and matches. It shows nothing
+about a region's CPU time or traffic. No etcd member failed, and the zones had no distance between them.

@@ -59,3 +59,51 @@ The cluster's name alone did not stop a node from uploading to another cluster's
   now have cascading foreign keys.
 - **An ended match became `unresolved` after a restore.** Its voters had been released, so the probe found no quorum, although the
   same nodes retained its final record. A stalled probe now asks them, and recovery mode calls no match unresolved.
+
+## Round trips under locks
+
+On 22 separate VMs, requests took 131 to 338 ms on average, with PostgreSQL nearly idle. A batch of periodic reports took one round trip
+for each of about 100 matches, and kept the row lock of each earlier one. The nodes of all five voters update the same rows, so they queued behind the slowest.
+Loopback had hidden that. The cause is inferred from the code.
+
+A batch now reads its rows in one statement, and sends one update together with its commit: three round trips, which a test counts. The feed, the list of stale
+matches and pruning read their rows together too. Skipping recent updates would have changed the age of a stale match, and `SKIP LOCKED` does not exist in SQLite.
+
+## Schema 2, with ends
+
+The first benchmark had no search keys, no feed entries and no ends. With them it fails, on 32 cores.
+
+In one run on an AMD EPYC VM with 32 cores and one disk for both servers,
+no answer was wrong and no request failed. But requests stalled for up to 2.5 s, so ids started up to 18 s behind their schedule, and results up to 33 s.
+Pruning ended 311 s behind. Both servers used 2.6 to 4.0 cores together. The ranges are over the ten minutes.
+
+| Request | p50, ms | p99, ms |
+| --- | --- | --- |
+| Register an id | 5 to 9 | 168 to 583 |
+| End 50 matches | 53 to 127 | 376 to 1,997 |
+| Upload a result of 12,000 events | 16 to 30 | 222 to 664 |
+| Read those events | 9 to 13 | 158 to 519 |
+| Acknowledge | 6 to 10 | 159 to 552 |
+| Read the feed | 12 to 38 | 274 to 982 |
+| List 100 matches | 6 to 11 | 145 to 1,086 |
+
+`tickwire_matches` grew from 4.4 to 4.7 GB, and `tickwire_search_keys` from 2.5 to 2.6 GB. `tickwire_event_pages` grew to 6.1 GB,
+because the vacuum did not keep up with the deleted pages.
+
+One pruning thread
+managed 400 rows per second of the 1,070, at two round trips per id, and was batched afterwards. The event pages grew by 0.6 GB a minute. The suspects
+are the one disk, and three autovacuum workers that are busy with the large tables. Neither was examined.
+
+## Batched pruning and new server settings
+
+ac452dcd has batched pruning, more shared buffers, fewer checkpoints, WAL compression and more vacuum workers. These were measured only together, in
+one run on another VM of that size; [the manual](../docs/store.md#capacity) has its latencies. The event pages level off, and the backlog no longer grows.
+The longest stall rose from 2.5 to 5.5 s, and some requests timed out, which none had before. The cause of the stalls was not examined.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Maximum lag of ids, s | 7.9 | 9.3 | 4.5 | 4.4 | 7.4 | 0.5 | 5.6 | 3.9 | 2.6 | 1.1 |
+| Of results | 7.9 | 9.5 | 5.2 | 4.5 | 7.5 | 2.1 | 5.5 | 3.8 | 2.6 | 1.1 |
+| Of pruning | 7.7 | 9.3 | 9.1 | 5.5 | 7.4 | 6.8 | 5.6 | 3.9 | 2.3 | 0.9 |
+| Cores of both servers | 3.33 | 4.04 | 3.43 | 3.57 | 3.08 | 3.56 | 3.47 | 3.31 | 3.15 | 3.05 |
+| Event pages, MB | 325 | 446 | 661 | 661 | 661 | 661 | 661 | 661 | 661 | 661 |

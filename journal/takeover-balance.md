@@ -62,3 +62,18 @@ gap's gain is not from these changes alone. The old build ran once, with a warm-
 | New, seed 33 | 13, 12, 12, 11 | 117 | 201 | 264 |
 
 The gap includes the client's own outages, of up to 60 ms on each side of the failover.
+
+## Successors assigned in advance
+
+The bids are greedy: each match goes to the less loaded of its two standbys, in the order in which the takeovers happen. At peak, one
+match too many saturates a survivor until the balancer has moved it again, and each move costs its new worker about 50 ms of encoding.
+
+The first table rejected an assignment because a primary sees only its own worker's matches. That is right for a machine with several
+workers, so the assignment has a limit. `plan_successors` minimizes the highest load by moving chains of matches, and each assigned standby
+learns its worker's planned load. It claims the match below that load, and bids as before above it. The standbys need not agree on the
+assignment: it is one flag in the bid, and two flags or none leave the decision to the loads.
+
+| Simulated: 40 matches on five nodes, 2 ms apart, one paused. 10 is even. | Most primaries on a survivor, eight seeds |
+| --- | --- |
+| Bids | 10, 11, 11, 11, 10, 11, 11, 11 |
+| Assignment | 10 in all |

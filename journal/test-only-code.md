@@ -21,3 +21,6 @@ in the same way, or the replay of a scenario diverges.
 `src/test_support` and `src/local_cluster`. The move exposed one use of test code by the product: `doctor` took two helpers from the local cluster's files.
 
 `MemoryStore` and `src/snapshot/measurement` stay in the product, because a standalone node and the `bandwidth` command use them.
+
+The weak symbol was later replaced by a pointer that `install_fault_commands` sets. The symbol needed a linker option, and hid which
+programs have the commands. Three entry points and the test programs now call that function.

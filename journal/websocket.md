@@ -33,6 +33,31 @@ passes bursts and ends standing queues. 30 ms is two ticks, and no other value w
 ## Measuring
 
 The kernel had no netem, so the benchmark relays packets between two TUN devices. It also refused CUBIC as a namespace's default,
-so only the host's BBR was measured. `docs/websocket.md` has the table. At 80 ms and 2% loss, the rate falls to 45 views per
-second, where UDP keeps 59. The probable cause is that the send budget takes a retransmission's delay for a queue; this was not
-traced.
+so only the host's BBR was measured. `docs/websocket.md` has the current table. At 80 ms and 2% loss, the rate fell to 45 views per
+second, where UDP keeps 59. The first guess was that the send budget takes a retransmission's delay for a queue; see
+below.
+
+## One retransmission is no queue
+
+`link.blocks_udp` runs the client's own fallback over a modelled TCP, so that the simulator can trace what the kernel's TCP had
+shown. `scenarios/udp_blocked.toml` failed at once: its TCP players, at 0.5% loss, got 53 snapshots per second, and 55 are required.
+
+| Change, simulated | Snapshots per second, p50 | View lag p99, p99.9 |
+| --- | --- | --- |
+| None | 53 | 106, 146 ms |
+| The delay step of a stall excludes 1.5 round trips | 53 | 101, 149 ms |
+| So does the silence that marks a link as one that queues | 60 | 90, 137 ms |
+
+The guess above, the send budget, was wrong, and so was the next one, the stall detector. A count of the skipped snapshots by cause
+showed that 95% were skipped because a silence without loss had classified the link as cellular. The worker recognizes a stream by
+the relay's address, so a worker that is bound to one IPv6 address still has the old behaviour. The second row was not tested for
+removal after the third. With the kernel's TCP at 80 ms, the rate rose from 56 to 60 at 0.5% loss, from 45 to 57 at 2%, and from 21 to
+29 at 10%, in one run each.
+
+## TLS
+
+| Option | Verdict |
+| --- | --- |
+| nginx in front of each node | Not built. The gateway would see an empty socket while stale snapshots wait in the proxy, and one source address for all players. |
+| Further ports for `wss` | Not built. Tokens name one port per worker. |
+| The same port, with TLS if the first byte starts a handshake | Chosen. One stream type wraps both, so Beast is compiled once. |

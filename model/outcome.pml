@@ -1,7 +1,8 @@
 // Rules O1 to O7 of docs/replication.md: the voters' disks, the end, and outcome recovery.
 //
 // The model allows more than the code does. A decision is one step and needs no quorum, any voter
-// can learn any decided record, and a linked revision reaches all voters at once.
+// can learn any decided record, and a linked revision reaches all voters at once. It has no ballots,
+// so a restored voter counts as live.
 
 #ifndef VOTER_COUNT
 #define VOTER_COUNT 3  // Of all records together, from 2 to 4.
@@ -15,13 +16,15 @@
 
 #include "voter_sets.pml"
 
-mtype = { running, ended, aborted, live, stopped, restarted };
+// `stopping` is stopped only in memory, and `stopped` also on disk. `missing` has no entry.
+mtype = { running, ended, aborted, live, stopping, stopped, missing };
 
 typedef Voter {
   mtype state = live;
   byte revision;
   byte last_listed_revision;
   byte disk_revision = NONE;  // NONE without an entry.
+  byte disk_last_listed_revision;
   bool has_id_range = true;   // The disk has the VoterIdRange of the voter's worker.
   bool is_id_counted          // That range counts the voter's id as used.
 }
@@ -42,6 +45,11 @@ hidden byte loop_index;
 inline publish_outcome(phase) {
   CHECK(single_outcome, outcome == running || outcome == phase);
   outcome = phase
+}
+
+inline lose_entry() {
+  own.state = missing; own.revision = 0; own.last_listed_revision = 0;
+  own.disk_revision = NONE; own.disk_last_listed_revision = 0
 }
 
 inline decide_record(voter_set, phase) {
@@ -89,10 +97,12 @@ inline decide_record(voter_set, phase) {
 #endif
 
 #if defined(OMIT_O5_STOP)
-#define IS_FROZEN(v) (voters[v].state == restarted || voters[v].disk_revision == voters[v].revision)
+#define IS_FROZEN(v) (voters[v].state == missing || voters[v].disk_revision == voters[v].revision)
+#elif defined(OMIT_O5_DURABLE_STOP)
+#define IS_FROZEN(v) (voters[v].state == missing || \
+                      (voters[v].state != live && voters[v].disk_revision == voters[v].revision))
 #else
-#define IS_FROZEN(v) (voters[v].state == restarted || \
-                      (voters[v].state == stopped && voters[v].disk_revision == voters[v].revision))
+#define IS_FROZEN(v) (voters[v].state == missing || voters[v].state == stopped)
 #endif
 #if defined(OMIT_O7_UNUSED_ID)
 #define IS_UNWRITTEN(v) false
@@ -101,7 +111,8 @@ inline decide_record(voter_set, phase) {
 #else
 #define IS_UNWRITTEN(v) (voters[v].has_id_range && !voters[v].is_id_counted)
 #endif
-#define CAN_REPORT(v) (IS_FROZEN(v) && (voters[v].disk_revision != NONE || IS_UNWRITTEN(v)))
+#define HAS_ENTRY(v) (voters[v].disk_revision != NONE || IS_UNWRITTEN(v))
+#define CAN_REPORT(v) (IS_FROZEN(v) && HAS_ENTRY(v))
 #define REPORTS_NO_SUCCESSOR(v, r) (v < VOTER_COUNT && CAN_REPORT(v % VOTER_COUNT) && \
     (voters[v % VOTER_COUNT].disk_revision == NONE || voters[v % VOTER_COUNT].disk_revision <= r))
 #define GET_REPORTERS(r) (listed_voters[r] & (REPORTS_NO_SUCCESSOR(0, r) | REPORTS_NO_SUCCESSOR(1, r) << 1 | \
@@ -145,31 +156,32 @@ active [VOTER_COUNT] proctype run_voter() {
 #if DECISIONS > 3
   FOR_REVISION(5)
 #endif
-  :: d_step { own.state != restarted -> own.disk_revision = own.revision }
+  :: d_step { own.state == live || own.state == stopping ->
+       own.disk_revision = own.revision; own.disk_last_listed_revision = own.last_listed_revision;
+       own.state = (own.state == stopping -> stopped : live) }
   // Voter::raise_linked_revision.
   :: d_step { own.state == live && own.disk_revision != NONE && own.last_listed_revision > 0 &&
               CONTINUES_CHAIN && LINK > linked_revision -> linked_revision = LINK }
-  // VoterTable::announce_recovered_link.
-  :: d_step { own.state == restarted && own.disk_revision != NONE && own.disk_revision > linked_revision &&
-              phases[own.disk_revision] == running && HAS(listed_voters[own.disk_revision], _pid) &&
-              CONTINUES_CHAIN -> linked_revision = own.disk_revision }
 #ifdef OMIT_O3_FSYNC
   :: d_step { phases[own.revision] == ended -> publish_outcome(ended) }
 #endif
   :: d_step { own.disk_revision != NONE && phases[own.disk_revision] == ended -> publish_outcome(ended) }
-  :: d_step { own.state == live && phases[own.revision] == running -> own.state = stopped }
-  :: d_step { own.state != restarted ->
-       own.state = restarted; own.revision = 0; own.last_listed_revision = 0;
-       CHECK(reports_possible, CAN_REPORT(_pid)) }
+  :: d_step { own.state == live && phases[own.revision] == running -> own.state = stopping }
+  // A restart, and VoterTable::restore_entry.
+  :: d_step { own.state == live || own.state == stopping ->
+       own.state = (own.disk_revision == NONE -> missing : live);
+       own.revision = (own.disk_revision == NONE -> 0 : own.disk_revision);
+       own.last_listed_revision = own.disk_last_listed_revision;
+       CHECK(reports_possible, HAS_ENTRY(_pid)) }
   // The entry is deleted when the store has the outcome, or expires without a record.
   :: d_step { own.disk_revision != NONE && (outcome != running || own.disk_revision == 0) ->
-       own.state = restarted; own.revision = 0; own.last_listed_revision = 0; own.disk_revision = NONE;
+       lose_entry();
 #ifndef OMIT_O7_COUNT_BEFORE_DELETION
        own.is_id_counted = true
 #endif
      }
   // Damage drops every earlier journal record, so also each range that does not count the id.
-  :: d_step { own.state == restarted && disk_fault_count < DISK_FAULTS ->
-       disk_fault_count++; own.disk_revision = NONE; own.has_id_range = false; own.is_id_counted = false }
+  :: d_step { disk_fault_count < DISK_FAULTS ->
+       disk_fault_count++; lose_entry(); own.has_id_range = false; own.is_id_counted = false }
   od
 }

@@ -24,7 +24,7 @@ check_layers() {
   done
 }
 
-check_layers node capacity services sessions directory placement voting outbox replica worker \
-  requests control_plane
+check_layers node capacity services broadcast sessions directory placement voting outbox replica \
+  worker requests control_plane
 check_layers runtime system network disk game http replays sql process
 exit "$exit_status"

@@ -20,7 +20,7 @@ TEST_PACKAGES=(
   libc++-19-dev libc++abi-19-dev
   git spin
   ethtool iproute2 tayga
-  openssl prometheus python3-jsonschema python3-yaml
+  nginx-light openssl prometheus python3-jsonschema python3-yaml
   pg-auto-failover-cli postgresql-15-auto-failover procps
   flake8 mypy shellcheck
   chromium-headless-shell eslint node-typescript

@@ -48,12 +48,12 @@ if(TICKWIRE_BUILD_SERVER)
   tickwire_add_module(journal tickwire_match)
   tickwire_add_module(replication tickwire_journal nlohmann_json::nlohmann_json)
   tickwire_add_module(store tickwire_replication SQLite::SQLite3)
-  tickwire_add_module(node tickwire_store)
+  tickwire_add_module(node tickwire_store tickwire_client)
   find_path(ROBIN_MAP_INCLUDE_DIRECTORY tsl/robin_map.h REQUIRED)
   target_include_directories(tickwire_node SYSTEM PRIVATE ${ROBIN_MAP_INCLUDE_DIRECTORY})
   tickwire_add_module(runtime tickwire_node CURL::libcurl PkgConfig::microhttpd
     prometheus-cpp::core spdlog::spdlog Threads::Threads tomlplusplus::tomlplusplus PkgConfig::xdp
-    PostgreSQL::PostgreSQL)
+    PostgreSQL::PostgreSQL OpenSSL::SSL)
   # Only the headers of Beast and Asio are used, so an installation does not depend on Boost.
   find_path(BOOST_INCLUDE_DIRECTORY boost/beast/websocket.hpp REQUIRED)
   target_include_directories(tickwire_runtime SYSTEM PRIVATE ${BOOST_INCLUDE_DIRECTORY})
@@ -66,9 +66,6 @@ if(TICKWIRE_BUILD_SERVER)
 
   # tickwire::node contains none of the following.
   tickwire_add_module(test_support tickwire_journal)
-  # A weak reference does not make the linker extract the definition from an archive.
-  target_link_options(tickwire_test_support INTERFACE
-    LINKER:--undefined=tickwire_fault_command_handlers)
   tickwire_add_module(local_cluster tickwire_runtime)
   tickwire_add_module(scenario tickwire_local_cluster tickwire_test_support tickwire_client)
   tickwire_add_module(development_cli tickwire_cli tickwire_scenario)

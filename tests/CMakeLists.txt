@@ -2,6 +2,10 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
+add_library(fault_command_setup OBJECT support/fault_command_setup.cpp)
+target_include_directories(fault_command_setup PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(fault_command_setup PUBLIC tickwire_test_support)
+
 # Adds the executable <directory>_test from the sources in tests/<directory>. Its tests carry the
 # directory's name as their label.
 function(tickwire_add_tests directory)
@@ -11,6 +15,9 @@ function(tickwire_add_tests directory)
   endif()
   tickwire_add_internal_executable(${directory}_test SOURCES ${sources}
     LIBRARIES ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
+  if(ARGN MATCHES "tickwire_test_support|tickwire_scenario|tickwire::server")
+    target_link_libraries(${directory}_test PRIVATE fault_command_setup)
+  endif()
   # Test bodies are long and run once, so further optimization costs more time than it saves.
   target_compile_options(${directory}_test PRIVATE -O1)
   target_compile_definitions(${directory}_test PRIVATE
@@ -77,7 +84,7 @@ if(TICKWIRE_BUILD_FUZZERS)
   foreach(source IN LISTS fuzz_sources)
     cmake_path(GET source STEM name)
     tickwire_add_internal_executable(${name} SOURCES ${source}
-      LIBRARIES tickwire_scenario -fsanitize=fuzzer)
+      LIBRARIES tickwire_scenario fault_command_setup -fsanitize=fuzzer)
     # The fuzzer adds to its corpus, so it gets a copy. scripts/fuzz.sh updates the archives.
     set(corpus ${CMAKE_CURRENT_BINARY_DIR}/corpus/${name})
     set(archive ${CMAKE_CURRENT_SOURCE_DIR}/fuzz/corpus/${name}.tar.xz)

@@ -34,20 +34,32 @@ class CacheEvictor {
   std::size_t offset_ = 0;
 };
 
+// As on an overloaded worker, each slot of time has one snapshot.
+bool has_snapshot(Tick tick, const MeasurementOptions& options) {
+  return tick * options.snapshot_rate / kBenchTickRate !=
+         (tick - 1) * options.snapshot_rate / kBenchTickRate;
+}
+
 struct EncodedMatch {
   EncodedMatch(const World& first_world, const WorldSource& source)
       : world(first_world), history(world.share_layout(), source.rule) {}
 
   void encode_snapshots(const MeasurementOptions& options) {
     requests.clear();
+    payloads.clear();
+    if (!has_snapshot(world.get_tick(), options)) {
+      return;
+    }
     for (std::size_t viewer = 0; viewer < options.client_count; ++viewer) {
-      const Tick baseline = world.get_tick() - options.get_age(viewer);
+      Tick baseline = world.get_tick() - options.get_age(viewer);
+      while (history.has_baseline(baseline) && !has_snapshot(baseline, options)) {
+        --baseline;
+      }
       requests.push_back({static_cast<PlayerIndex>(viewer),
                           history.has_baseline(baseline) ? std::optional(baseline) : std::nullopt,
                           baseline,
                           {options.depth}});
     }
-    payloads.clear();
     encoder.encode(requests, payloads);
   }
 
@@ -87,6 +99,8 @@ Result<nlohmann::ordered_json> measure_cold_encoding(WorldSource& source,
       if (is_timed) {
         record_us.add(history_us);
         tick_us.add(history_us + encode_us);
+      }
+      if (is_timed && !match.requests.empty()) {
         bytes.add(static_cast<double>(match.payloads.size()));
       }
     }

@@ -7,7 +7,10 @@
 
 namespace tickwire {
 
+inline constexpr Tick kBenchTickRate = 60;
+
 struct MeasurementOptions {
+  Tick snapshot_rate = kBenchTickRate;  // Only for the measurement with cold caches.
   std::size_t client_count = 64;
   // The clients are dealt to these ages in turn.
   Tick min_age = 8;

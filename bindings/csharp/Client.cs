@@ -69,6 +69,7 @@ namespace Tickwire
         public void Wait(double timeoutMs) => Check(tw_client_wait(Handle, timeoutMs));
         public void Receive() => Check(tw_client_receive(Handle));
         public void Send() => Check(tw_client_send(Handle));
+        public void SetSecondInterface(string name) => Check(tw_client_set_second_interface(Handle, name));
         public void Disconnect() => Check(tw_client_disconnect(Handle));
         public float Interpolate() => Check(tw_client_interpolate(Handle, out float fraction), fraction);
         public ulong SubmitInput(int[] values) =>

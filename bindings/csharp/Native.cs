@@ -10,12 +10,15 @@ namespace Tickwire
         Ok = 0,
         InvalidArgument = 1,
         NotFound = 2,
+        Unauthenticated = 4,
         ResourceExhausted = 5,
         FailedPrecondition = 6,
         Stopped = 7,
         DataLoss = 8,
         Internal = 9,
     }
+
+    public enum BroadcastState { Buffering, Playing, Ended }
 
     public enum FieldKind { Int, Float, Reference, Bytes }
 
@@ -215,12 +218,18 @@ namespace Tickwire
         [DllImport(Library)] public static extern Status tw_client_receive(IntPtr client);
         [DllImport(Library)] public static extern Status tw_client_send(IntPtr client);
         [DllImport(Library)] public static extern Status tw_client_wait(IntPtr client, double timeoutMs);
+        [DllImport(Library)] public static extern Status tw_client_set_second_interface(
+            IntPtr client, string name);
 
         [DllImport(Library)] public static extern Status tw_client_set_time(IntPtr client, long timeNs);
         [DllImport(Library)] public static extern Status tw_client_handle_datagram(
             IntPtr client, ref Address source, byte[] bytes, UIntPtr size);
         [DllImport(Library)] public static extern Status tw_client_poll_datagram(
             IntPtr client, out Datagram datagram);
+        [DllImport(Library)] public static extern Status tw_client_set_second_path_enabled(
+            IntPtr client, int isEnabled);
+        [DllImport(Library)] public static extern Status tw_client_poll_path_datagram(
+            IntPtr client, out Datagram datagram, out uint pathIndex);
 
         [DllImport(Library)] public static extern Status tw_client_get_state(
             IntPtr client, out ClientState state);
@@ -237,6 +246,8 @@ namespace Tickwire
 
         [DllImport(Library)] public static extern Status tw_world_get_tick(
             IntPtr client, World world, out ulong tick);
+        [DllImport(Library)] public static extern Status tw_world_get_followed_player(
+            IntPtr client, World world, out uint player);
         [DllImport(Library)] public static extern Status tw_world_list_objects(
             IntPtr client, World world, uint typeIndex, [Out] ObjectId[] ids, UIntPtr capacity,
             out UIntPtr count);
@@ -279,5 +290,13 @@ namespace Tickwire
             IntPtr client, double renderTick, out float fraction);
         [DllImport(Library)] public static extern Status tw_demo_seek(
             IntPtr client, double renderTick, out float fraction);
+
+        [DllImport(Library)] public static extern Status tw_broadcast_open(
+            ref Callbacks callbacks, out IntPtr client, out Error error);
+        [DllImport(Library)] public static extern Status tw_broadcast_poll_request(IntPtr client, out IntPtr name);
+        [DllImport(Library)] public static extern Status tw_broadcast_handle_response(
+            IntPtr client, int statusCode, byte[] bytes, UIntPtr size);
+        [DllImport(Library)] public static extern Status tw_broadcast_advance(
+            IntPtr client, double elapsedMs, out BroadcastState state, out float fraction);
     }
 }

@@ -111,6 +111,8 @@ namespace Tickwire
             IntPtr server, ObjectId id);
         [DllImport(Library)] public static extern Status tw_server_set_viewer(
             IntPtr server, uint player, ObjectId avatar, uint group);
+        [DllImport(Library)] public static extern Status tw_server_follow_player(
+            IntPtr server, uint player, uint followedPlayer, uint group, int sharesOwnerFields);
         [DllImport(Library)] public static extern Status tw_server_set_visible_objects(
             IntPtr server, uint player, uint typeIndex, ObjectId[] ids, UIntPtr count);
         [DllImport(Library)] public static extern Status tw_server_rewind_numbers(

@@ -103,6 +103,8 @@ namespace Tickwire
         public void MarkTeleported(ObjectId id) => Check(tw_server_mark_teleported(handle, id));
         public void SetViewer(uint player, ObjectId avatar, uint group = 0) =>
             Check(tw_server_set_viewer(handle, player, avatar, group));
+        public void FollowPlayer(uint player, uint followedPlayer, uint group = 0, bool sharesOwnerFields = false) =>
+            Check(tw_server_follow_player(handle, player, followedPlayer, group, sharesOwnerFields ? 1 : 0));
         public void SetVisibleObjects(uint player, uint typeIndex, ObjectId[] ids, int count) =>
             Check(tw_server_set_visible_objects(handle, player, typeIndex, ids,
                                                 CheckCount(count, ids, nameof(ids))));

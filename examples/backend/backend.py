@@ -30,6 +30,7 @@ LABELS = {"backend": "example"}
 COINS_PER_MATCH = 10
 COINS_PER_SCORE = 1
 FEED_WAIT_S = 60
+EVENTS_PER_PAGE = 20_000  # A ten-minute arena match fits one page.
 RETRY_DELAY_S = 1.0
 MAX_ATTEMPT_COUNT = 10
 
@@ -172,7 +173,7 @@ class PayoutService:
         while not page["is_last_page"]:
             page = self.api.get(f"{path}/events", first_sequence=page["next_sequence"],
                                 types=f"$join,$leave,{self.score_event}", is_decoded="true",
-                                **version)
+                                limit=EVENTS_PER_PAGE, **version)
             yield from page["events"]
 
     def count_coins(self, events: Iterator[Json], saved_tick: int) -> dict[str, int]:

@@ -110,7 +110,8 @@ struct ClientStats {
 
 struct OutgoingDatagram {
   Address destination;
-  ByteSpan payload;  // Valid until the next call of a non-const function of the client.
+  ByteSpan payload;            // Valid until the next call of a non-const function of the client.
+  std::size_t path_index = 0;  // 1 for the second path. See Client::set_second_path_enabled.
 };
 
 // One player's or spectator's connection to one match. It performs no I/O and reads no clock. `now`
@@ -141,6 +142,11 @@ class Client {
   // Returns the time at which `poll_datagram` next has work. A game that calls it in every
   // frame can ignore it.
   [[nodiscard]] TimePoint get_next_deadline() const;
+  // While enabled, send each datagram whose `path_index` is 1 from a socket on a second network
+  // interface, and pass what both sockets receive to `handle_datagram`. The server then alternates
+  // its snapshots between the paths, which lowers the view lag's tail and survives the failure of
+  // either (journal/two-paths.md). Off by default, because the second link may be metered.
+  void set_second_path_enabled(bool is_enabled);
 
   // True once per tick, at the pace that keeps the server supplied. False without a view, for a
   // spectator, and while the input queue is full.

@@ -42,6 +42,12 @@ class DemoPlayer {
   // view, whose differences from the previous one are kEntered, kLeft and kTeleported.
   Status seek(double render_tick);
 
+  // Adds a demo of the same viewer that starts after this one's last tick, and returns its first
+  // tick. An error changes nothing.
+  Result<Tick> append(Bytes demo);
+  // Frees those of the opened and appended demos that end before both `tick` and the frame.
+  void discard_before(Tick tick);
+
   // Returns the next event whose tick has been reached.
   [[nodiscard]] std::optional<Event> poll_event();
 

@@ -32,6 +32,7 @@ enum {
   TW_OK = 0,
   TW_INVALID_ARGUMENT = 1,
   TW_NOT_FOUND = 2,            // No such name, index or object; or a poll function has nothing.
+  TW_UNAUTHENTICATED = 4,      // A server has refused a broadcast's URL.
   TW_RESOURCE_EXHAUSTED = 5,   // A queue, a rate limit, a type's capacity or the memory is full.
   TW_FAILED_PRECONDITION = 6,  // Not valid in the client's current state.
   TW_DATA_LOSS = 8,            // A demo is damaged.
@@ -193,6 +194,9 @@ TW_API tw_status tw_client_receive(tw_client* client);
 TW_API tw_status tw_client_send(tw_client* client);
 // Blocks until a datagram arrives, an input or a timer is due, or the timeout has passed.
 TW_API tw_status tw_client_wait(tw_client* client, double timeout_ms);
+// Also plays through the network interface `name`, or on Windows that with this decimal index. ""
+// returns to one path, which is the default.
+TW_API tw_status tw_client_set_second_interface(tw_client* client, const char* name);
 
 // ---- With the caller's socket ----
 
@@ -213,6 +217,12 @@ TW_API tw_status tw_client_handle_datagram(tw_client* client, const tw_address* 
                                            const void* bytes, size_t size);
 // Runs the timers and returns the next datagram to send, or TW_NOT_FOUND.
 TW_API tw_status tw_client_poll_datagram(tw_client* client, tw_datagram* out_datagram);
+// While it is enabled, poll with the next function, send the datagrams of path 1 from a socket on a
+// second network interface, and pass what both sockets receive to tw_client_handle_datagram.
+TW_API tw_status tw_client_set_second_path_enabled(tw_client* client, int32_t is_enabled);
+// As tw_client_poll_datagram. `out_path_index` becomes 0 or 1, and may be NULL.
+TW_API tw_status tw_client_poll_path_datagram(tw_client* client, tw_datagram* out_datagram,
+                                              uint32_t* out_path_index);
 
 // ---- Playing ----
 
@@ -291,6 +301,9 @@ enum {
 };
 
 TW_API tw_status tw_world_get_tick(tw_client* client, tw_world world, uint64_t* out_tick);
+// Returns the player whose view the game has given this client, or TW_NOT_FOUND.
+TW_API tw_status tw_world_get_followed_player(tw_client* client, tw_world world,
+                                              uint32_t* out_player);
 // Stores the number of objects of a type in `*out_count`, and the first `capacity` in `out_ids`.
 TW_API tw_status tw_world_list_objects(tw_client* client, tw_world world, uint32_t type_index,
                                        tw_object_id* out_ids, size_t capacity, size_t* out_count);
@@ -352,6 +365,24 @@ TW_API tw_status tw_demo_copy_schema(tw_client* client, tw_schema** out_schema);
 // These mean the same as in tickwire::DemoPlayer, and take the place of tw_client_interpolate.
 TW_API tw_status tw_demo_advance(tw_client* client, double render_tick, float* out_fraction);
 TW_API tw_status tw_demo_seek(tw_client* client, double render_tick, float* out_fraction);
+
+// Broadcasts. The functions mean the same as in tickwire::BroadcastPlayer.
+
+enum { TW_BROADCAST_BUFFERING, TW_BROADCAST_PLAYING, TW_BROADCAST_ENDED };
+
+// Returns a client without a connection. From its first segment on, it takes the same functions as
+// one from tw_demo_open.
+TW_API tw_status tw_broadcast_open(const tw_callbacks* callbacks, tw_client** out_client,
+                                   tw_error* out_error);
+// Returns what to append to the broadcast's URL, or TW_NOT_FOUND if no request is due. The name is
+// valid until the next call.
+TW_API tw_status tw_broadcast_poll_request(tw_client* client, const char** out_name);
+// Copies `bytes`. Pass 0 as `status_code` if the request has failed.
+TW_API tw_status tw_broadcast_handle_response(tw_client* client, int32_t status_code,
+                                              const void* bytes, size_t size);
+// Call it in each frame, also while buffering: it is the broadcast's only clock.
+TW_API tw_status tw_broadcast_advance(tw_client* client, double elapsed_ms, int32_t* out_state,
+                                      float* out_fraction);
 
 #ifdef __cplusplus
 }

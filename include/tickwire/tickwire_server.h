@@ -164,6 +164,11 @@ TW_API tw_status tw_server_mark_teleported(tw_server* server, tw_object_id id);
 // `avatar` may be null.
 TW_API tw_status tw_server_set_viewer(tw_server* server, uint32_t player, tw_object_id avatar,
                                       uint32_t group);
+// Replaces the avatar of `player` with the view of `followed_player`, as Viewer::make_follower
+// does, until the next tw_server_set_viewer.
+TW_API tw_status tw_server_follow_player(tw_server* server, uint32_t player,
+                                         uint32_t followed_player, uint32_t group,
+                                         int32_t shares_owner_fields);
 // For a type with `has_viewer_mask`: from now on, `player` receives only these objects of the type,
 // besides its avatar. The choice is stored in the world, so it may come from ray casts.
 TW_API tw_status tw_server_set_visible_objects(tw_server* server, uint32_t player,

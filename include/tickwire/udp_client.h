@@ -11,8 +11,8 @@
 namespace tickwire {
 
 // Reaches servers over IPv4, IPv6 and NAT64, and replaces a socket that stops working. Falls back
-// to WebSocket while UDP gets no answer. Only for NAT64 does it start a thread, for a DNS lookup.
-// Not thread-safe. In each frame:
+// to WebSocket while UDP gets no answer. It starts a thread only for a DNS lookup on a NAT64
+// network, and for the closing messages when it is destroyed. Not thread-safe. In each frame:
 //
 //   const TimePoint now = udp_client.receive();
 //   ... submit inputs to `udp_client.get_client()` ...
@@ -25,13 +25,20 @@ class UdpClient {
   static Result<UdpClient> connect(ClientOptions options, std::string_view token,
                                    const std::optional<LinkOptions>& added_link = std::nullopt);
 
-  // Disconnects, so that the seat is free at once. Waits for a DNS lookup that is running.
+  // Disconnects, so that the seat is free at once. A thread repeats the closing message for 160 ms,
+  // and the process's exit waits for it. Blocks only for a running DNS lookup of an ended session.
   ~UdpClient();
   UdpClient(UdpClient&&) noexcept;
   UdpClient& operator=(UdpClient&&) noexcept;
 
   [[nodiscard]] Client& get_client();
   [[nodiscard]] const Client& get_client() const;
+
+  // Also plays through the network interface `name`, such as "wwan0", or on Windows its index as a
+  // decimal number. The first path follows the routing table. An empty `name` returns to one path.
+  // Fails with kInternal, and changes nothing, if no socket can be bound to that interface. See
+  // Client::set_second_path_enabled.
+  Status set_second_interface(std::string_view name);
 
   // True while UDP gets no answer and a WebSocket does. Loss then costs more lag.
   [[nodiscard]] bool is_using_websocket() const;

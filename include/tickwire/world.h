@@ -64,11 +64,40 @@ class ObjectMask {
   std::vector<std::uint64_t> words_;
 };
 
-// What the game has assigned to a player or spectator.
+// The hidden fields that a follower gets. Fields with Visibility::kServer stay hidden.
+struct FollowOptions {
+  GroupId group = kNoGroup;  // The follower's own, for Visibility::kGroup and for events.
+  // It gets the followed player's fields with Visibility::kOwner, instead of its own.
+  bool shares_owner_fields = false;
+};
+
+// What the game has assigned to a player or spectator: an avatar, or a player to follow.
 struct Viewer {
+  // A follower receives the objects that the relevance rule selects for `player`, until `player`
+  // leaves. Its avatar is null, so its client predicts none.
+  [[nodiscard]] static Viewer make_follower(PlayerIndex player, FollowOptions options = {});
+  // Returns kNoPlayer unless this is a follower.
+  [[nodiscard]] PlayerIndex get_followed_player() const {
+    return is_follower() ? avatar.index & kPlayerMask : kNoPlayer;
+  }
+  [[nodiscard]] bool shares_owner_fields() const {
+    return is_follower() && (avatar.index & kOwnerFieldsFlag) != 0;
+  }
+
   ObjectId avatar;  // Always in this viewer's view, and the centre of the radius rule.
   GroupId group = kNoGroup;
   bool operator==(const Viewer&) const = default;
+
+ private:
+  // A follower's settings are the index of its null avatar, above that of any object. So every
+  // format that stores a Viewer also stores them.
+  static constexpr std::uint16_t kFollowerFlag = kMaxObjectCount;
+  static constexpr std::uint16_t kOwnerFieldsFlag = 0x100;
+  static constexpr std::uint16_t kPlayerMask = 0xff;
+
+  [[nodiscard]] bool is_follower() const {
+    return avatar.index >= kFollowerFlag && avatar.is_null();
+  }
 };
 
 // Objects stored by column. Assigning within one layout does not allocate; a match's world accepts

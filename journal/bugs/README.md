@@ -213,6 +213,7 @@
 - [A client whose clock ran 2.5% fast stopped interpolating](client-clock-rate.md)
 - [An event that was lost in an outage waited for the next tick](event-after-outage.md)
 - [A destroyed `UdpClient` kept its seat after one burst of loss](closing-in-an-outage.md)
+- [A flood from a backend's own address closed its new connection](flood-from-own-address.md)
 - [Open: views stall on a lossy link that barely carries the world's changes](marginal-link.md)
 - [A partitioned zone that reached etcd took matches from healthy replicas](partitioned-zone-with-etcd.md)
 - [Some nodes did not ask the workers from before a loss of keys](forgotten-retained-workers.md)

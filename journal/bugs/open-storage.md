@@ -17,4 +17,7 @@ The quota then holds while the events fit in the last eighth, which is 2 GiB by 
 to just below the quota of 1,048,576. A match that is trimmed loses its early
 ticks up to an eighth sooner. A reserve of one half would cover more events, but halve the time for which a match can be replayed.
 
+**A reserve as large as the events** was considered and not built. It would need each worker to report its events' size to the journal's thread, and
+would hold only below half of the quota, near which every match would be trimmed continually. The test's events take three quarters.
+
 **Tests.** `StorageQuotaTest`, and `StorageKnownIssueTest`, expected to fail.

@@ -137,11 +137,11 @@ A model that wrote none of these changes compared each list with the diffs of `t
 | Test | Objection | State |
 | --- | --- | --- |
 | `snapshot_fuzzer` | After a loss or a rejected mutation it no longer compares any view, although a snapshot that decodes must still be exact. | Fixed |
-| `LowRateLinkGetsChainedSnapshots…`, `ParityIsSentOnlyWhereLossSplitsSnapshots` | Their client requests no depth, unlike the shipped one. With a depth, the first gets 116 snapshots and fails its limit of 150. | Open |
-| `ShortQueueDoesNotHideCongestion` | Its rate is now fixed, and nothing asserts that the lower demand still exceeds it. | Open |
-| `FullClusterKeepsTheMinimumRateAfterAFault` | It moved to another seed, and then to another trigger, a drain during the burst. That is a valid expected failure of the same promise. But no test runs the former file: neither its 100 seeds that now pass, nor seed 9082518, which fails. | Open |
-| `AllReplicasLoadConcurrentlyWhileAnotherMatchPlays` | The bound of 1,195 ticks now spans up to 20.5 s in place of 20.2 s, and half of that has no load. | Open |
-| `SessionTracker` (not listed) | It skips the inputs of any seat without a session, and not only those of AI players. | Open |
+| `LowRateLinkGetsChainedSnapshots…`, `ParityIsSentOnlyWhereLossSplitsSnapshots` | Their client requests no depth, unlike the shipped one. With a depth, the first gets 116 snapshots and fails its limit of 150. | [Fixed](release-paths.md), and accepted by the fourth review |
+| `ShortQueueDoesNotHideCongestion` | Its rate is now fixed, and nothing asserts that the lower demand still exceeds it. | [Fixed](release-paths.md), and accepted by the fourth review |
+| `FullClusterKeepsTheMinimumRateAfterAFault` | It moved to another seed, and then to another trigger, a drain during the burst. That is a valid expected failure of the same promise. But no test runs the former file: neither its 100 seeds that now pass, nor seed 9082518, which fails. | Fixed in part: tests run five of those seeds and 9082518. All 101 passed once at ac452dcd. |
+| `AllReplicasLoadConcurrentlyWhileAnotherMatchPlays` | The bound of 1,195 ticks now spans up to 20.5 s in place of 20.2 s, and half of that has no load. | [Fixed](release-lead.md) |
+| `SessionTracker` (not listed) | It skips the inputs of any seat without a session, and not only those of AI players. | [Fixed](release-lead.md) |
 | `QuickSweepTest` | A part of its seeds now runs with a `failure_tolerance` of 2, in place of their former workload. | Accepted: the author ran all 2,000 once with the former workload, and they passed. CI does not repeat that. |
 
 ## Accepted
@@ -167,7 +167,7 @@ the end, and the store's row is deleted. **That is outside the stated assumption
 answer `ended`. What remains looks like a power loss during the match, for which `aborted` is right. A design could answer
 `unresolved` only by keeping further evidence of the rollback outside those disks, such as each journal's position in the node's
 row, and a restore of the store would remove that too. The assumption said that the store "already has" the end, which was true here
-before the deletion. It now says "still has". The checks do not waive this seed, so a long sweep reports it as a failure.
+before the deletion. It now says "still has". The checks [have since come to waive](release-consensus.md) this case.
 
 ## Late changes
 
@@ -175,4 +175,58 @@ before the deletion. It now says "still has". The checks do not waive this seed,
 | --- | --- |
 | `SlowOnlyStandbyIsReplaced` is an expected failure again. | Accepted only because it is one at d96e083e too, with the same scenario and seeds, and has its known issue. It did pass in between, so this reverts a claimed fix. Which change of the codec made it fail was not analysed. |
 | `DelayOfAllMachinesMovesNoMatch` is a new expected failure. | Accepted. It is deterministic, replaces no passing test, still runs the history checks, and has its known issue. |
-| Sweep seed 8100888: after the deletion of a row, a chosen id names the aborted first attempt of its creation. | By the file's account it is within A1, because the id is chosen and the store lost a commit. The reviewer did not trace it. Unlike 8003954 it looks avoidable, since an attempt that never ran a tick need not take the id. It has no test. |
+| Sweep seed 8100888: after the deletion of a row, a chosen id names the aborted first attempt of its creation. | By the file's account it is within A1, because the id is chosen and the store lost a commit. The reviewer did not trace it. Unlike 8003954 it looks avoidable, since an attempt that never ran a tick need not take the id. It has since been fixed: `DelayedRegistrationOfAnAbandonedAttemptDoesNotKeepTheId`. |
+
+# Fourth review: the last changes before 0.5.0
+
+A model that wrote none of these changes compared the `release-*.md` lists with the diffs of `tests/`, `scenarios/`, `src/scenario/check`
+and `src/scenario/simulation` from a3cb12b4 to ac452dcd. It reviewed them by reading, and built nothing. Its only run was
+`scenario sim` on `sweep_9082363`, with the seeds 9082363 to 9082462 and 9082518. All of them pass.
+
+It compared the split of the sweep's generator as sorted lines, and the renaming of `Follower` and `seed` word by word. Neither changes a
+number. It did not read the new files in `journal/open-faults`, nor the new helpers in `tests/support`.
+
+## Objections
+
+| Test or check | Objection | State |
+| --- | --- | --- |
+| The mark `TakeoverCompletesIfTheOnlyOtherMachineIsThrottled` | It needed no throttle. Kills, drains or full disks that left fewer than two machines also set it, and `QuickSweepTest` only counted it. | Fixed in 805fbf22. `QuickSweepTest` fails on the mark. |
+| The waiver of an unanswered request without a quorum | It also covered a client that had its token, whose join needs no quorum read. | Fixed in 805fbf22 |
+| The waiver of a changed outcome | Every `kill_stale` counted as a loss of the end, although the restored prefix of the journal can still contain it. | Fixed in 805fbf22 |
+| `two_paths.toml`, `crowded_failover.toml` | Each misses a bound, and no test ran them. | Fixed in db269fbb: two expected failures with one match each, which also check the other bounds. The second needs seed 115 to fail at that size. |
+| `ClientWithADownlinkCapResumesAfterItsPrimaryIsThrottled` | It became a passing test without a known fix, so its known issue has no expected-to-fail test. | **Open.** The entry stays, and says so. |
+| `zone_loss.toml` on real processes, and the store at 1,000 new matches per second | These new known issues have no expected-to-fail test. | **Open.** Both are limits of speed that only a benchmark shows, and their entries say so. |
+
+No test shows that the three narrower checks reject a run that the wider ones accepted. By their author's run, the seeds 1 to 2,000 pass with them.
+
+## Accepted
+
+- `snapshot_fuzzer` compares every view that it decodes, until the decoder has accepted a mutated payload. `wide_arithmetic_test` compares
+  300,000 seeded divisions with those of the compiler.
+- `release-consensus.md`: all tests. `GameLoadTest` and `GameCrashTest` keep their faults, and now require more. The waivers, once narrowed,
+  match the failure model. The two new cases of a slow level load set the existing mark `PlayResumesIfThePrimaryFailsWhileItsNewStandbyLoads`,
+  so the sweep does not count them separately. `QuickSweepTest` allows that mark.
+- `release-paths.md`: all entries. `ParityIsSentOnlyWhereLossSplitsSnapshots` has a larger world and another metric, and would fail in its
+  former world. It tests a mechanism and no promise, and the larger world restores its trigger. Nobody has shown that it fails without parity.
+- `release-failover.md`: `SlowOnlyStandbyIsReplaced` searches more seeds from the same first one, and still runs the history checks.
+- `release-lead.md`, `release-players.md` and `release-store.md`: all entries. The deleted tests of `CommandTableTest` tested eviction, and the
+  new one asserts the stronger promise.
+- Not listed, and no weaker: the two tests of `sweep_9082363`, and a bound on the failover gap in `fleet.toml`. A simulated game that is
+  stopped still delivers a response that was due. The checker's expected view uses the product's `get_visible_owner`, but
+  `FollowerTest` checks the hidden fields without it.
+- Every new test that was read has assertions, and none bounds wall time. `AwaitedRequestsLeaveNoThreadBoundToACore` proves nothing on a busy
+  machine, where no thread is bound; `CoreBindingTest` covers the release there.
+
+## Product code
+
+The review also read the code that decides who receives what, as of d960c7bf, and the journaled abort of 0ce8b9e1: a broadcast's
+credential, delay and hidden fields, a follower's fields, the second path's keys and address validation, and restored voters. It found no
+defect. One limit is stated in the failure model: a recovered abort is reported before its fsync, so the match can become `unresolved`
+again after a power loss during an outage of the store.
+
+# Fifth review: the last changes of 0.5.0
+
+A further model read the changes from ac452dcd to e523a360, and ran nothing. It accepted the changed assertion of
+`BacklogOverridesCostsThatPredictSpareCapacity`, since promise 5 sets an order and does not require a refusal. It found that both new tests can
+fail, and no deadlock in the refresh that skips locked rows. No test covers a lasting backlog whose costs are underestimated, in which a worker now
+admits players.

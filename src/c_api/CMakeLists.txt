@@ -1,4 +1,4 @@
-set(sources client_handle.cpp connection_functions.cpp demo_functions.cpp
+set(sources broadcast_functions.cpp client_handle.cpp connection_functions.cpp demo_functions.cpp
   field_access.cpp play_functions.cpp schema_functions.cpp world_functions.cpp)
 if(WASI)
   # tickwire.wasm, for bindings/javascript.

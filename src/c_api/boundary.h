@@ -17,6 +17,7 @@ namespace tickwire::c_api {
 
 static_assert(TW_INVALID_ARGUMENT == static_cast<int>(StatusCode::kInvalidArgument));
 static_assert(TW_NOT_FOUND == static_cast<int>(StatusCode::kNotFound));
+static_assert(TW_UNAUTHENTICATED == static_cast<int>(StatusCode::kUnauthenticated));
 static_assert(TW_RESOURCE_EXHAUSTED == static_cast<int>(StatusCode::kResourceExhausted));
 static_assert(TW_FAILED_PRECONDITION == static_cast<int>(StatusCode::kFailedPrecondition));
 static_assert(TW_DATA_LOSS == static_cast<int>(StatusCode::kDataLoss));

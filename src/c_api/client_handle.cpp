@@ -18,9 +18,11 @@ void notify(tw_client* client, Callback callback, Arguments... arguments) {
 }  // namespace
 
 Status tw_client::require_connection() const {
-  return demo ? Status(StatusCode::kFailedPrecondition,
-                       "this function requires a connection, but the client plays a demo")
-              : Status();
+  return has_connection()
+             ? Status()
+             : make_error(StatusCode::kFailedPrecondition,
+                          "this function requires a connection, but the client plays a {}",
+                          demo ? "demo" : "broadcast");
 }
 
 void tw_client::predict_input(InputContext& context) {

@@ -6,13 +6,21 @@
 #include <vector>
 
 #include "c_api/field_access.h"
-#include "tickwire/demo.h"
+#include "tickwire/broadcast.h"
 #include "tickwire/udp_client.h"
 
 // Forwards the notifications of its client to the C callbacks.
 struct tw_client final : tickwire::ClientListener {
-  // Fails for the client of a demo, which has no `get_client`.
+  // False for the client of a demo or a broadcast, which has no `get_client`.
+  [[nodiscard]] bool has_connection() const { return !demo && !broadcast; }
   tickwire::Status require_connection() const;
+  // Null for a connection, and for a broadcast before its first segment.
+  [[nodiscard]] tickwire::DemoPlayer* find_demo() {
+    if (broadcast) {
+      return broadcast->find_demo();
+    }
+    return demo ? &*demo : nullptr;
+  }
   [[nodiscard]] tickwire::Client& get_client() {
     return udp_client ? udp_client->get_client() : *caller_driven_client;
   }
@@ -33,9 +41,11 @@ struct tw_client final : tickwire::ClientListener {
   bool is_in_mutating_call = false;
   std::vector<tw_view_change> view_changes;
   tickwire::Bytes demo_bytes;  // The last that a function has returned.
+  std::string segment_name;    // The same.
   tw_error error{};
   // Exactly one is set. They come last, because a UdpClient notifies while it is destroyed.
   std::optional<tickwire::DemoPlayer> demo;
+  std::optional<tickwire::BroadcastPlayer> broadcast;
   std::optional<tickwire::Client> caller_driven_client;
   std::optional<tickwire::UdpClient> udp_client;
 };

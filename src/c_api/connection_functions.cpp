@@ -171,6 +171,22 @@ tw_status tw_client_wait(tw_client* client, double timeout_ms) {
   });
 }
 
+tw_status tw_client_set_second_interface(tw_client* client, const char* name) {
+  return run_mutating_call(client, [&]() -> Status {
+    TICKWIRE_RETURN_IF_ERROR(check_socket_mode(*client, false));
+    TICKWIRE_REQUIRE_POINTER(name);
+    return client->udp_client->set_second_interface(name);
+  });
+}
+
+tw_status tw_client_set_second_path_enabled(tw_client* client, int32_t is_enabled) {
+  return run_mutating_call(client, [&]() -> Status {
+    TICKWIRE_RETURN_IF_ERROR(check_socket_mode(*client, true));
+    client->get_client().set_second_path_enabled(is_enabled != 0);
+    return {};
+  });
+}
+
 tw_status tw_client_set_time(tw_client* client, int64_t time_ns) {
   return run_mutating_call(client, [&]() -> Status {
     TICKWIRE_RETURN_IF_ERROR(check_socket_mode(*client, true));
@@ -199,6 +215,11 @@ tw_status tw_client_handle_datagram(tw_client* client, const tw_address* source,
 }
 
 tw_status tw_client_poll_datagram(tw_client* client, tw_datagram* out_datagram) {
+  return tw_client_poll_path_datagram(client, out_datagram, nullptr);
+}
+
+tw_status tw_client_poll_path_datagram(tw_client* client, tw_datagram* out_datagram,
+                                       uint32_t* out_path_index) {
   return run_mutating_call(client, [&]() -> Status {
     TICKWIRE_RETURN_IF_ERROR(check_socket_mode(*client, true));
     TICKWIRE_REQUIRE_POINTER(out_datagram);
@@ -210,6 +231,9 @@ tw_status tw_client_poll_datagram(tw_client* client, tw_datagram* out_datagram) 
     *out_datagram = {to_c_address(datagram->destination),
                      reinterpret_cast<const uint8_t*>(datagram->payload.data()),
                      datagram->payload.size()};
+    if (out_path_index != nullptr) {
+      *out_path_index = static_cast<uint32_t>(datagram->path_index);
+    }
     return {};
   });
 }

@@ -24,10 +24,12 @@ tw_status return_demo_bytes(tw_client* client, const uint8_t** out_bytes, size_t
   });
 }
 
-Status require_demo(const tw_client& client) {
-  return client.demo ? Status()
-                     : Status(StatusCode::kFailedPrecondition,
-                              "this function requires a client from tw_demo_open");
+Status require_demo(tw_client& client) {
+  return client.find_demo() != nullptr
+             ? Status()
+             : Status(StatusCode::kFailedPrecondition,
+                      client.broadcast ? "the broadcast has no segment yet"
+                                       : "this function requires a client from tw_demo_open");
 }
 
 tw_status move_demo(tw_client* client, Status (DemoPlayer::*move)(double), double render_tick,
@@ -35,8 +37,8 @@ tw_status move_demo(tw_client* client, Status (DemoPlayer::*move)(double), doubl
   return run_mutating_call(client, [&]() -> Status {
     TICKWIRE_RETURN_IF_ERROR(require_demo(*client));
     client->frame.reset();
-    TICKWIRE_RETURN_IF_ERROR((*client->demo.*move)(render_tick));
-    client->frame.emplace(client->demo->get_frame());
+    TICKWIRE_RETURN_IF_ERROR((*client->find_demo().*move)(render_tick));
+    client->frame.emplace(client->find_demo()->get_frame());
     if (out_fraction != nullptr) {
       *out_fraction = client->frame->fraction;
     }
@@ -97,13 +99,13 @@ tw_status tw_demo_get_info(tw_client* client, tw_demo_info* out_info) {
   return run_reading_call(client, [&]() -> Status {
     TICKWIRE_RETURN_IF_ERROR(require_demo(*client));
     TICKWIRE_REQUIRE_POINTER(out_info);
-    const DemoInfo& info = client->demo->get_info();
-    const World& view = client->demo->get_frame().to;
+    const DemoInfo& info = client->find_demo()->get_info();
+    const World& view = client->find_demo()->get_frame().to;
     const ObjectId avatar = view.get_viewer(info.session.player).avatar;
     *out_info = {.first_tick = info.first_tick,
                  .last_tick = info.last_tick,
                  .damaged_byte_count = info.damaged_byte_count,
-                 .render_tick = client->demo->get_render_tick(),
+                 .render_tick = client->find_demo()->get_render_tick(),
                  .tick_rate = info.session.tick_rate,
                  .is_spectator = info.session.is_spectator,
                  .player = info.session.player,

@@ -131,6 +131,7 @@ Result<UdpClient> UdpClient::connect(ClientOptions /*options*/, std::string_view
 UdpClient::~UdpClient() = default;
 UdpClient::UdpClient(UdpClient&&) noexcept = default;
 UdpClient& UdpClient::operator=(UdpClient&&) noexcept = default;
+Status UdpClient::set_second_interface(std::string_view /*name*/) { std::abort(); }
 Client& UdpClient::get_client() { std::abort(); }
 
 }  // namespace tickwire

@@ -112,8 +112,12 @@ tw_status tw_client_submit_command(tw_client* client, const void* bytes, size_t 
 tw_status tw_client_poll_event(tw_client* client, tw_event* out_event) {
   return run_mutating_call(client, [&]() -> Status {
     TICKWIRE_REQUIRE_POINTER(out_event);
-    const std::optional<Event> event =
-        client->demo ? client->demo->poll_event() : client->get_client().poll_event();
+    std::optional<Event> event;
+    if (client->has_connection()) {
+      event = client->get_client().poll_event();
+    } else if (DemoPlayer* const demo = client->find_demo()) {
+      event = demo->poll_event();
+    }
     if (!event) {
       return {StatusCode::kNotFound, "no event"};
     }

@@ -11,18 +11,20 @@ Result<const World*> select_world(tw_client& handle, tw_world world) {
   if (world < TW_WORLD_VIEW || world > TW_WORLD_BLENDED) {
     return make_error(StatusCode::kInvalidArgument, "world ({}) is not a TW_WORLD_* value", world);
   }
-  if (!handle.demo && !handle.get_client().has_view()) {
+  const DemoPlayer* const demo = handle.find_demo();
+  if (handle.has_connection() ? !handle.get_client().has_view() : demo == nullptr) {
     return Status(StatusCode::kFailedPrecondition, "the client has no view");
   }
   if (world <= TW_WORLD_SMOOTHED) {
-    return handle.demo              ? &handle.demo->get_frame().to
+    return demo != nullptr          ? &demo->get_frame().to
            : world == TW_WORLD_VIEW ? &handle.get_client().get_view()
                                     : &handle.get_client().get_predicted_world();
   }
   if (!handle.frame) {
     return make_error(StatusCode::kFailedPrecondition, "world ({}) requires {}", world,
-                      handle.demo ? "tw_demo_advance or tw_demo_seek"
-                                  : "tw_client_interpolate after the last datagram");
+                      handle.broadcast ? "tw_broadcast_advance"
+                      : handle.demo    ? "tw_demo_advance or tw_demo_seek"
+                                       : "tw_client_interpolate after the last datagram");
   }
   return world == TW_WORLD_FRAME_FROM ? &handle.frame->from : &handle.frame->to;
 }
@@ -80,6 +82,20 @@ tw_status tw_world_get_tick(tw_client* client, tw_world world, uint64_t* out_tic
   });
 }
 
+tw_status tw_world_get_followed_player(tw_client* client, tw_world world, uint32_t* out_player) {
+  return read_world(client, world, [&](const World& source) -> Status {
+    TICKWIRE_REQUIRE_POINTER(out_player);
+    const SessionInfo& session = client->has_connection() ? client->get_client().get_session()
+                                                          : client->find_demo()->get_info().session;
+    const PlayerIndex player = source.get_viewer(session.player).get_followed_player();
+    if (player == kNoPlayer) {
+      return {StatusCode::kNotFound, "the client follows no player"};
+    }
+    *out_player = player;
+    return {};
+  });
+}
+
 tw_status tw_world_list_objects(tw_client* client, tw_world world, uint32_t type_index,
                                 tw_object_id* out_ids, size_t capacity, size_t* out_count) {
   return read_world(client, world, [&](const World& source) {
@@ -93,7 +109,7 @@ tw_status tw_world_read_numbers(tw_client* client, tw_world world, tw_field fiel
     const FieldInfo* const info = find_field_info(*client->schema, field);
     if (info == nullptr ||
         (world != TW_WORLD_BLENDED &&
-         (world != TW_WORLD_SMOOTHED || !info->options.predicted || client->demo))) {
+         (world != TW_WORLD_SMOOTHED || !info->options.predicted || !client->has_connection()))) {
       return read_numbers(source, field, ids, count, out_values);
     }
     TICKWIRE_RETURN_IF_ERROR(select_field(source, field, FieldKind::kInt, ids, count));

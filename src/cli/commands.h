@@ -24,6 +24,7 @@ void add_migrate_commands(CommandLine& command_line);
 // `match export` and `journal list`.
 void add_journal_commands(CommandLine& command_line);
 void add_replay_commands(CommandLine& command_line);
+void add_broadcast_commands(CommandLine& command_line);
 void add_bandwidth_commands(CommandLine& command_line);
 void add_determinism_commands(CommandLine& command_line);
 // The studio's own commands, from Application::extra_commands.

@@ -117,7 +117,7 @@ Result<DeterminismVerifier> verify_recorded_match(const GameDefinition& game,
   const Match& match = verifier->get_match();
   Frame frame;
   for (const auto& [log, last_tick] : journal->get_pieces()) {
-    while (!is_finished(*verifier) && log->seed.tick <= match.get_tick() &&
+    while (!is_finished(*verifier) && log->initial_checkpoint.tick <= match.get_tick() &&
            match.get_tick() < last_tick) {
       TICKWIRE_RETURN_IF_ERROR(log->read_frame(match.get_tick() + 1, frame, bytes));
       TICKWIRE_RETURN_IF_ERROR(verifier->run_tick(frame, /*is_recorded=*/true));

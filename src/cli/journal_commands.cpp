@@ -18,10 +18,14 @@ std::string_view get_log_state(const ReplicaLog& log) {
 }
 
 Json describe_log(const ReplicaLog& log) {
-  return {{"match_id", log.seed.spec.match_id}, {"state", get_log_state(log)},
-          {"first_tick", log.seed.tick},        {"last_tick", log.last_tick},
-          {"saved_tick", log.saved_tick},       {"last_term", log.last_term},
-          {"build", log.seed.spec.build},       {"directory", log.files->get_path("")}};
+  return {{"match_id", log.initial_checkpoint.spec.match_id},
+          {"state", get_log_state(log)},
+          {"first_tick", log.initial_checkpoint.tick},
+          {"last_tick", log.last_tick},
+          {"saved_tick", log.saved_tick},
+          {"last_term", log.last_term},
+          {"build", log.initial_checkpoint.spec.build},
+          {"directory", log.files->get_path("")}};
 }
 
 Json describe_archive(const ArchiveSummary& summary, const FileSystem& files) {

@@ -94,6 +94,25 @@ CLI::Option* add_roster_option(CLI::App& command, const std::string& name,
       ->type_name("PLAYER_ID[=PLAYER_DATA]");
 }
 
+void add_broadcast_options(CLI::App& command, std::optional<BroadcastSettings>& broadcast) {
+  const auto add_setting = [&](const std::string& name, int BroadcastSettings::* setting,
+                               const std::string& description) {
+    return command.add_option_function<int>(
+        name,
+        [&broadcast, setting](int value) {
+          broadcast = broadcast.value_or(BroadcastSettings());
+          *broadcast.*setting = value;
+        },
+        description);
+  };
+  CLI::Option* const delay = add_setting("--broadcast-delay-s", &BroadcastSettings::delay_s,
+                                         "Publish a broadcast with this delay");
+  add_setting("--broadcast-view-rate", &BroadcastSettings::view_rate,
+              "The broadcast's views per second")
+      ->default_str(std::to_string(BroadcastSettings().view_rate))
+      ->needs(delay);
+}
+
 void add_list_command(CommandLine& command_line) {
   const auto [command, request] = add_request_command<ListMatchesRequest>(
       command_line, "list", "List running and recent matches");
@@ -177,8 +196,11 @@ void add_create_command(CommandLine& command_line) {
       ->check(CLI::NonNegativeNumber.description(""));
   command.add_option("--build", spec.build,
                      "The game build (default: that of the node at --api-url)");
+  command.add_option("--preferred-node", request.preferred_node,
+                     "The node that gets the primary, if it has room");
   add_label_option(command, spec.labels, "A label for `match list`; may be repeated");
   command.add_flag("--seat-events", spec.has_seat_events, "Save the events $join and $leave");
+  add_broadcast_options(command, spec.broadcast);
   add_roster_option(command, "--player", request.players)->allow_extra_args(false);
   add_lifetime_option(command, "--token-lifetime-s", request.token_lifetime);
   add_parameter_option(command, game, spec);
@@ -207,6 +229,9 @@ void add_match_api_commands(CommandLine& command_line) {
   add_create_command(command_line);
   add_token_command(command_line);
   add_roster_command(command_line);
+  add_request_command<IssueBroadcastPathRequest>(
+      command_line, "broadcast",
+      "Print the secret path of a broadcast, with the issuer credential");
   add_request_command<ListPlayersRequest>(command_line, "players",
                                           "List the players of a running match, with their links");
   add_list_command(command_line);

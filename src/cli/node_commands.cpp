@@ -2,7 +2,7 @@
 #include "cli/node_options.h"
 #include "common/error.h"
 #include "migration/old_data_directory.h"
-#include "runtime/process/node_process.h"
+#include "runtime/process/run_node.h"
 #include "runtime/system/logger.h"
 #include "transport/gcm_cipher.h"
 

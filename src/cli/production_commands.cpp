@@ -13,6 +13,7 @@ void add_production_commands(CommandLine& command_line, NodeConfigHook hook) {
   add_migrate_commands(command_line);
   add_journal_commands(command_line);
   add_replay_commands(command_line);
+  add_broadcast_commands(command_line);
   add_bandwidth_commands(command_line);
   add_determinism_commands(command_line);
 }

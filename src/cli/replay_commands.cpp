@@ -76,12 +76,13 @@ Result<Json> describe_tick(const Replay& replay, const ReplayArguments& argument
   std::optional<World> view;
   for (const ReplayPlayer& player : replay.list_players()) {
     const Viewer& viewer = world.get_viewer(player.player);
-    players.push_back({{"player", player.player},
-                       {"player_id", player.player_id},
-                       {"avatar", format_value(viewer.avatar)},
-                       {"group", viewer.group},
-                       {"is_spectator", player.is_spectator},
-                       {"is_connected", player.is_connected}});
+    players.push_back(
+        {{"player", player.player},
+         {"player_id", player.player_id},
+         {"avatar", format_value(viewer.avatar.is_null() ? ObjectId() : viewer.avatar)},
+         {"group", viewer.group},
+         {"is_spectator", player.is_spectator},
+         {"is_connected", player.is_connected}});
     if (player.player_id == arguments.viewer_id) {
       view = replay.project_view(player.player);
     }

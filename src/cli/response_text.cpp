@@ -154,6 +154,8 @@ std::string format_body(const WorkerPage& page) {
 
 std::string format_body(const IssuedToken& token) { return token.token + "\n"; }
 
+std::string format_body(const BroadcastPath& broadcast) { return broadcast.path + "\n"; }
+
 std::string format_body(const RosterTokens& roster) {
   Rows rows;
   for (const RosterToken& token : roster.tokens) {

@@ -121,9 +121,10 @@ class Client::Implementation {
   }
 
   void collect_datagrams(TimePoint now) {
-    if (outgoing.is_empty()) {
+    if (outgoing.is_empty() && second_outgoing.is_empty()) {
       outgoing.clear();
-      connection.send_datagrams(outgoing, now);
+      second_outgoing.clear();
+      connection.send_datagrams(outgoing, now, uses_second_path ? &second_outgoing : nullptr);
       report_progress();
     }
   }
@@ -180,7 +181,9 @@ class Client::Implementation {
 
   const ClientOptions options;
   ClientConnection connection;
-  DatagramQueue outgoing;
+  DatagramQueue outgoing{0};
+  DatagramQueue second_outgoing{1};
+  bool uses_second_path = false;
   std::optional<ReplicatedState> state;
   std::unique_ptr<DemoRecorder> recorder;  // Null until its first use.
   std::uint64_t primary_change_count = 0;
@@ -259,7 +262,12 @@ void Client::handle_datagram(const Address& source, ByteSpan payload, TimePoint 
 
 std::optional<OutgoingDatagram> Client::poll_datagram(TimePoint now) {
   implementation_->collect_datagrams(now);
-  return implementation_->outgoing.pop();
+  DatagramQueue& outgoing = implementation_->outgoing;
+  return (outgoing.is_empty() ? implementation_->second_outgoing : outgoing).pop();
+}
+
+void Client::set_second_path_enabled(bool is_enabled) {
+  implementation_->uses_second_path = is_enabled;
 }
 
 TimePoint Client::get_next_deadline() const {

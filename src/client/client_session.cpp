@@ -53,21 +53,21 @@ ClientSession::ClientSession(const Schema& schema, const SessionKeys& keys,
 DatagramFault ClientSession::handle_datagram(const Address& source, ByteSpan datagram,
                                              TimePoint now,
                                              std::optional<ReceivedSnapshot>& snapshot) {
-  ReplicaPath* path = nullptr;
-  const Delivery delivery =
-      replicas_.receive(source, datagram, now, clock_.get_rate_estimator().correct_time(now), path);
+  ReplicaChannel* channel = nullptr;
+  const Delivery delivery = replicas_.receive(
+      source, datagram, now, clock_.get_rate_estimator().correct_time(now), channel);
   if (!delivery.message) {
     return delivery.fault;
   }
   const ServerMessage& message = *delivery.message;
   if (message.disconnect_reason != DisconnectReason::kNone) {
-    path->record_reported_end();
+    channel->record_reported_end();
   }
   if (end_reason_ != DisconnectReason::kNone) {
     return DatagramFault::kNone;
   }
   if (message.term == 0) {
-    handle_standby_message(*path, message, now);
+    handle_standby_message(*channel, message, now);
     return DatagramFault::kNone;
   }
   const std::optional<InputSequence> applied_input = inputs_.expand_sequence(message.applied_input);
@@ -77,8 +77,8 @@ DatagramFault ClientSession::handle_datagram(const Address& source, ByteSpan dat
   if (message.term > replicas_.get_term()) {
     inputs_.restart_wait(now);
   }
-  replicas_.follow_term(*path, message.term);
-  if (message.term < replicas_.get_term() || path != &replicas_.get_primary()) {
+  replicas_.follow_term(*channel, message.term);
+  if (message.term < replicas_.get_term() || channel != &replicas_.get_primary()) {
     return DatagramFault::kNone;
   }
   inputs_.acknowledge(*applied_input, now);
@@ -110,26 +110,23 @@ std::optional<ReceivedSnapshot> ClientSession::poll_held_snapshot() {
   return snapshot;
 }
 
-void ClientSession::handle_standby_message(ReplicaPath& path, const ServerMessage& message,
+void ClientSession::handle_standby_message(ReplicaChannel& channel, const ServerMessage& message,
                                            TimePoint now) {
   if (!message.path_challenge) {
     receive_time_ = now;
-  } else {
-    path.handle_challenge(*message.path_challenge);
-    if (&path == &replicas_.get_primary()) {
-      // The client's address has changed, and probably for the standbys too.
-      for (const auto& other : replicas_.get_paths()) {
-        other->set_confirmed(false);
-      }
+  } else if (&channel == &replicas_.get_primary()) {
+    // The client's address has changed, and probably for the standbys too.
+    for (const auto& other : replicas_.get_channels()) {
+      other->set_confirmed(false);
     }
   }
-  path.set_confirmed(!message.path_challenge);
+  channel.set_confirmed(!message.path_challenge);
   if (message.replicas) {
     replicas_.extend_list(*message.replicas, now);
   }
   events_.handle_block(message.event_block);
   if (!message.event_block.empty()) {
-    path.request_send();
+    channel.request_send();
   }
   is_ending_ = is_ending_ || !message.event_block.empty() || message.link_status;
   handle_indirect_reason(message.disconnect_reason, now);
@@ -205,36 +202,36 @@ ClientMessage ClientSession::make_message() const {
           .event_ranges = events_.list_held_ranges()};
 }
 
-void ClientSession::send_datagrams(DatagramSink& sink, TimePoint now) {
+void ClientSession::send_datagrams(PathSinks sinks, TimePoint now) {
   if (now >= get_timeout_time()) {
     end(DisconnectReason::kTimedOut);
   }
   if (end_reason_ != DisconnectReason::kNone) {
-    send_closing_messages(sink, now);
+    send_closing_messages(sinks, now);
     return;
   }
   const Duration probe_duration = now - get_probe_start_time();
   is_stalled_ = probe_duration >= kStallDelay;
   is_event_lane_blocked_ =
       is_event_lane_blocked_ || (is_stalled_ && is_ending_ && events_.is_full());
-  for (const auto& path : replicas_.get_paths()) {
-    if (get_send_time(*path) > now) {
+  for (const auto& channel : replicas_.get_channels()) {
+    if (get_send_time(*channel) > now) {
       continue;
     }
     ClientMessage message = make_message();
-    const bool is_primary = path.get() == &replicas_.get_primary();
-    message.requests_reply = is_stalled_ || (!is_primary && !path->is_confirmed());
+    const bool is_primary = channel.get() == &replicas_.get_primary();
+    message.requests_reply = is_stalled_ || (!is_primary && !channel->is_confirmed());
     if (is_primary || (probe_duration >= 0s && probe_duration < kFastProbeDuration)) {
-      send_with_inputs(*path, message, sink, now);
+      send_with_inputs(*channel, message, sinks, now);
     } else {
-      path->send(message, sink, now);
+      channel->send(message, sinks, now);
     }
     sent_input_ = is_primary ? inputs_.get_submitted() : sent_input_;
   }
 }
 
-void ClientSession::send_with_inputs(ReplicaPath& path, ClientMessage message, DatagramSink& sink,
-                                     TimePoint now) {
+void ClientSession::send_with_inputs(ReplicaChannel& channel, ClientMessage message,
+                                     PathSinks sinks, TimePoint now) {
   const std::size_t max_block_size =
       kMaxClientBodyBytes - get_max_client_header_size(message.event_ranges.size());
   // The server needs the first block, and later ones could use up the rate of a policed link.
@@ -246,18 +243,18 @@ void ClientSession::send_with_inputs(ReplicaPath& path, ClientMessage message, D
       offset = inputs_.write_block(offset, max_block_size, input_block_);
       message.input_block = input_block_;
     }
-    path.send(message, sink, now);
+    channel.send(message, sinks, now);
   } while (offset < inputs_.get_pending_count() && ++datagram_count < max_datagram_count);
 }
 
-void ClientSession::send_closing_messages(DatagramSink& sink, TimePoint now) {
+void ClientSession::send_closing_messages(PathSinks sinks, TimePoint now) {
   if (!closing_schedule_.take_due_round(now)) {
     return;
   }
-  for (const auto& path : replicas_.get_paths()) {
+  for (const auto& channel : replicas_.get_channels()) {
     // A replica on which the session has not ended takes the closing flag for a quit.
-    if (!keeps_seat(end_reason_) || path->has_reported_end()) {
-      path->send(make_message(), sink, now);
+    if (!keeps_seat(end_reason_) || channel->has_reported_end()) {
+      channel->send(make_message(), sinks, now);
     }
   }
 }
@@ -293,21 +290,22 @@ Duration ClientSession::get_min_input_interval() const {
          static_cast<std::int64_t>(inputs_.get_pending_count() / kBacklogStepCount);
 }
 
-TimePoint ClientSession::get_send_time(const ReplicaPath& path) const {
-  if (&path == &replicas_.get_primary()) {
+TimePoint ClientSession::get_send_time(const ReplicaChannel& channel) const {
+  if (&channel == &replicas_.get_primary()) {
     // Without enough new inputs, acknowledgements and repeats still leave.
     const Duration interval = inputs_.get_submitted() >= sent_input_ + inputs_per_datagram_
                                   ? 0s
                                   : tick_period_ * inputs_per_datagram_ + tick_period_ / 2;
-    return path.get_send_time(std::max(interval, get_min_input_interval()));
+    return channel.get_send_time(std::max(interval, get_min_input_interval()));
   }
-  const TimePoint keep_alive_time = path.get_send_time(
-      path.is_confirmed() ? kKeepAliveInterval
-                          : std::min(kConfirmationInterval * (1 + path.get_unanswered_count()),
-                                     kKeepAliveInterval));
+  const TimePoint keep_alive_time = channel.get_send_time(
+      channel.is_confirmed()
+          ? kKeepAliveInterval
+          : std::min(kConfirmationInterval * (1 + channel.get_unanswered_count()),
+                     kKeepAliveInterval));
   const TimePoint probe_start_time = get_probe_start_time();
-  const bool is_fast = path.get_send_time(0s) < probe_start_time + kFastProbeDuration;
-  const TimePoint probe_time = path.get_send_time(
+  const bool is_fast = channel.get_send_time(0s) < probe_start_time + kFastProbeDuration;
+  const TimePoint probe_time = channel.get_send_time(
       is_fast ? kFastProbeInterval + 2 * get_min_input_interval() : kSlowProbeInterval);
   return std::min(keep_alive_time, std::max(probe_time, probe_start_time));
 }
@@ -317,8 +315,8 @@ TimePoint ClientSession::get_next_deadline() const {
     return closing_schedule_.get_next_deadline();
   }
   TimePoint deadline = get_timeout_time();
-  for (const auto& path : replicas_.get_paths()) {
-    deadline = std::min(deadline, get_send_time(*path));
+  for (const auto& channel : replicas_.get_channels()) {
+    deadline = std::min(deadline, get_send_time(*channel));
   }
   return deadline;
 }

@@ -27,7 +27,7 @@ class ClientSession {
     baseline_tick_ = tick;
     snapshot_depth_ = snapshot_depth;
   }
-  void send_datagrams(DatagramSink& sink, TimePoint now);
+  void send_datagrams(PathSinks sinks, TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
   void prefetch() const;
   // Does nothing if the session has ended.
@@ -47,20 +47,20 @@ class ClientSession {
   void describe_link(ConnectionStats& stats) const;
 
  private:
-  void handle_standby_message(ReplicaPath& path, const ServerMessage& message, TimePoint now);
+  void handle_standby_message(ReplicaChannel& channel, const ServerMessage& message, TimePoint now);
   void handle_indirect_reason(DisconnectReason reason, TimePoint now);
   void handle_primary_message(const ServerMessage& message, TimePoint now);
   void record_snapshot(Tick tick, TimePoint now);
 
   [[nodiscard]] ClientMessage make_message() const;
-  void send_with_inputs(ReplicaPath& path, ClientMessage message, DatagramSink& sink,
+  void send_with_inputs(ReplicaChannel& channel, ClientMessage message, PathSinks sinks,
                         TimePoint now);
-  void send_closing_messages(DatagramSink& sink, TimePoint now);
+  void send_closing_messages(PathSinks sinks, TimePoint now);
   // Returns when the lack of snapshots or acknowledgements starts the probing of the standbys.
   [[nodiscard]] TimePoint get_probe_start_time() const;
   [[nodiscard]] TimePoint get_timeout_time() const;
   [[nodiscard]] Duration get_min_input_interval() const;
-  [[nodiscard]] TimePoint get_send_time(const ReplicaPath& path) const;
+  [[nodiscard]] TimePoint get_send_time(const ReplicaChannel& channel) const;
 
   Admission admission_;
   Duration tick_period_;

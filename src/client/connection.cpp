@@ -8,6 +8,10 @@
 namespace tickwire {
 namespace {
 
+// A cookie is valid for one address, so the handshake uses one path at a time. It changes to the
+// other after this time without a reply.
+constexpr Duration kHandshakePathTimeout = 500ms;
+
 class CountingSink final : public DatagramSink {
  public:
   CountingSink(DatagramSink& sink, ConnectionStats& stats) : sink_(sink), stats_(stats) {}
@@ -65,6 +69,22 @@ class ClientConnection::Implementation {
     cancelled_handshake->cancel_join();
   }
 
+  DatagramSink& choose_handshake_sink(PathSinks sinks, TimePoint now) {
+    if (sinks.second == nullptr) {
+      handshake_path_time = kNever;
+      return sinks.first;
+    }
+    if (!handshake || !handshake->is_active()) {
+      handshake_path_time = kNever;
+    } else if (now - kHandshakePathTimeout >= handshake_path_time) {
+      handshake_uses_second_path = !handshake_uses_second_path;
+      handshake_path_time = now;
+    } else {
+      handshake_path_time = std::min(handshake_path_time, now);
+    }
+    return handshake_uses_second_path ? *sinks.second : sinks.first;
+  }
+
   [[nodiscard]] DisconnectReason get_disconnect_reason() const {
     return session ? session->get_end_reason() : handshake_failure;
   }
@@ -90,6 +110,8 @@ class ClientConnection::Implementation {
   std::optional<ConnectionHandshake> handshake;  // Until the disconnect.
   std::optional<ConnectionHandshake> cancelled_handshake;
   DisconnectReason handshake_failure = DisconnectReason::kNone;
+  bool handshake_uses_second_path = false;
+  TimePoint handshake_path_time = kNever;  // Of the first send after a reply or a change of path.
   std::optional<ClientSession> session;
   ConnectionStats stats;
 };
@@ -120,6 +142,9 @@ std::optional<ReceivedSnapshot> ClientConnection::handle_datagram(const Address&
     fault = self.session->handle_datagram(source, datagram, now, snapshot);
   } else if (self.handshake && self.handshake->is_active()) {
     fault = self.handshake->handle_datagram(source, datagram, now);
+    if (fault == DatagramFault::kNone && is_handshake_reply(datagram)) {
+      self.handshake_path_time = kNever;
+    }
   }
   self.update_handshake(now);
   self.stats.rejected_datagram_count += fault != DatagramFault::kNone ? 1 : 0;
@@ -177,19 +202,25 @@ InputSequence ClientConnection::get_acknowledged_input() const {
   return session ? session->get_inputs().get_acknowledged() : 0;
 }
 
-void ClientConnection::send_datagrams(DatagramSink& sink, TimePoint now) {
+void ClientConnection::send_datagrams(DatagramSink& sink, TimePoint now,
+                                      DatagramSink* second_path_sink) {
   Implementation& self = *implementation_;
   CountingSink counting_sink(sink, self.stats);
+  std::optional<CountingSink> second_sink;
+  const PathSinks sinks{counting_sink, second_path_sink == nullptr
+                                           ? nullptr
+                                           : &second_sink.emplace(*second_path_sink, self.stats)};
   if (self.session) {
-    self.session->send_datagrams(counting_sink, now);
+    self.session->send_datagrams(sinks, now);
     self.update_handshake(now);
   }
+  DatagramSink& handshake_sink = self.choose_handshake_sink(sinks, now);
   if (self.handshake) {
-    self.handshake->send_datagrams(counting_sink, now);
+    self.handshake->send_datagrams(handshake_sink, now);
     self.update_handshake(now);
   }
   if (self.cancelled_handshake) {
-    self.cancelled_handshake->send_datagrams(counting_sink, now);
+    self.cancelled_handshake->send_datagrams(handshake_sink, now);
   }
 }
 

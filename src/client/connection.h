@@ -75,8 +75,9 @@ class ClientConnection {
   // Every input and command up to this one is applied and replicated.
   [[nodiscard]] InputSequence get_acknowledged_input() const;
 
-  // Runs the timers and sends what is due. Cheap if nothing is.
-  void send_datagrams(DatagramSink& sink, TimePoint now);
+  // Runs the timers and sends what is due. Cheap if nothing is. While the calls have a
+  // `second_path_sink`, the connection uses two paths.
+  void send_datagrams(DatagramSink& sink, TimePoint now, DatagramSink* second_path_sink = nullptr);
   // Returns the latest time for the next `send_datagrams`, or kNever once there is nothing to do.
   [[nodiscard]] TimePoint get_next_deadline() const;
   // Gives up the seat, or cancels the join. `send_datagrams` then tells the servers a few times,

@@ -13,6 +13,8 @@ namespace tickwire {
 // Holds a connection's datagrams until the caller polls them.
 class DatagramQueue final : public DatagramSink {
  public:
+  explicit DatagramQueue(std::size_t path_index) : path_index_(path_index) {}
+
   std::span<std::byte> add_datagram(const Address& destination, std::size_t size) override {
     entries_.push_back({destination, byte_count_, size});
     byte_count_ += size;
@@ -28,7 +30,8 @@ class DatagramQueue final : public DatagramSink {
       return std::nullopt;
     }
     const Entry& entry = entries_[read_count_++];
-    return OutgoingDatagram{entry.destination, std::span(bytes_).subspan(entry.offset, entry.size)};
+    return OutgoingDatagram{entry.destination, std::span(bytes_).subspan(entry.offset, entry.size),
+                            path_index_};
   }
 
   void clear() {
@@ -49,6 +52,7 @@ class DatagramQueue final : public DatagramSink {
     std::size_t size = 0;
   };
 
+  std::size_t path_index_;
   std::vector<Entry> entries_;
   std::size_t read_count_ = 0;
   Bytes bytes_;

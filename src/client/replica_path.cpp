@@ -25,10 +25,9 @@ Delivery read_delivery(ByteSpan bytes, bool is_whole_snapshot) {
 
 }  // namespace
 
-ReplicaPath::ReplicaPath(const SessionKeys& keys, const ReplicaAddress& replica, TimePoint now)
-    : last_send_time_(now),
-      replica_(replica),
-      cipher_(keys, replica.id, PacketCipher::Side::kClient) {}
+ReplicaPath::ReplicaPath(const SessionKeys& keys, const ReplicaAddress& replica,
+                         std::size_t path_index)
+    : replica_(replica), cipher_(keys, replica.id, PacketCipher::Side::kClient, path_index) {}
 
 Delivery ReplicaPath::receive(const Address& source, ByteSpan datagram, TimePoint now,
                               TimePoint corrected_time) {
@@ -97,7 +96,8 @@ Delivery ReplicaPath::receive_shard(PacketType type, const OpenedPacket& packet,
                                              : delivery;
 }
 
-void ReplicaPath::send(ClientMessage message, DatagramSink& sink, TimePoint now) {
+void ReplicaPath::send(ClientMessage message, bool needs_answer, PacketCipher& uplink_cipher,
+                       DatagramSink& sink, TimePoint now) {
   if (report_) {
     report_->hold_time = static_cast<std::uint8_t>(
         std::clamp<std::int64_t>((now - report_time_) / kReportTimeUnit, 0, 255));
@@ -111,19 +111,17 @@ void ReplicaPath::send(ClientMessage message, DatagramSink& sink, TimePoint now)
   is_path_response_sent_ = true;
   body_.clear();
   write_client_message(message, body_);
-  cipher_.send(PacketType::kClientData, body_, replica_.address, sink);
-  if ((message.requests_reply || message.is_closing) && replica_.alternate_address) {
+  uplink_cipher.send(PacketType::kClientData, body_, replica_.address, sink);
+  if (needs_answer && replica_.alternate_address) {
     // No reply to a closing message would show that the current IP family has failed.
     alternate_time_ =
         std::min(alternate_time_, message.is_closing ? now : now + kAlternateAddressDelay);
     if (now >= alternate_time_) {
-      cipher_.send(PacketType::kClientData, body_, *replica_.alternate_address, sink);
+      uplink_cipher.send(PacketType::kClientData, body_, *replica_.alternate_address, sink);
     }
   } else {
     alternate_time_ = kNever;
   }
-  last_send_time_ = now;
-  is_send_requested_ = false;
   unanswered_count_ = std::min(unanswered_count_ + 1, 1000);
 }
 
@@ -137,12 +135,6 @@ void ReplicaPath::prefetch_buffers() const {
 void ReplicaPath::handle_challenge(std::uint64_t challenge) {
   path_response_ = challenge;
   is_path_response_sent_ = false;
-  is_send_requested_ = true;
-}
-
-void ReplicaPath::set_confirmed(bool is_confirmed) {
-  is_send_requested_ = is_send_requested_ || (is_confirmed_ && !is_confirmed);
-  is_confirmed_ = is_confirmed;
 }
 
 }  // namespace tickwire

@@ -157,6 +157,8 @@ void add_bots_command(CommandLine& command_line) {
       .add_option("--check-views-every", arguments->run.director.view_check_stride,
                   "Records the content of views for one match in this many")
       ->check(CLI::Range(1, 1'000'000));
+  command.add_option("--preferred-node", arguments->run.director.preferred_node,
+                     "The node that gets the primaries of these matches, if it has room");
   command.add_flag("--allow-aborts", arguments->run.director.allows_aborts,
                    "Accepts aborted matches, for faults that may take two replicas at once");
   command

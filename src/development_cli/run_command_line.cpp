@@ -4,6 +4,7 @@
 #include "local_cluster/fault_file.h"
 #include "runtime/game/game_file.h"
 #include "runtime/process/node_config.h"
+#include "test_support/fault_commands.h"
 #include "tickwire/game_file_server.h"
 
 namespace tickwire {
@@ -42,6 +43,7 @@ struct FaultOptions {
 };
 
 int run_all_commands(CommandLine& command_line, int argc, char** argv) {
+  install_fault_commands();
   FaultOptions fault_options;
   add_production_commands(
       command_line, [&](NodeConfig& config) { return fault_options.apply_to_config(config); });

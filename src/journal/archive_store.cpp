@@ -14,7 +14,7 @@ namespace {
 constexpr std::size_t kMaxRecoveryBytes = std::size_t{1} << 20;
 
 OutboxFile get_outbox_file(const ReplicaLog& log) {
-  const MatchSpec& spec = log.seed.spec;
+  const MatchSpec& spec = log.initial_checkpoint.spec;
   return {spec.match_id, spec.identity.incarnation, log.replica_id, log.get_first_event()};
 }
 
@@ -72,7 +72,8 @@ Status ArchiveStore::rebuild_file(const OutboxFile& file, const JournalIndex& in
 }
 
 Status ArchiveStore::write_log_file(const ReplicaLog& log, Tick saved_tick, bool& has_write_error) {
-  const auto spool = std::make_shared<EventSpool>(log.seed.spec.match_id, log.replica_id);
+  const auto spool =
+      std::make_shared<EventSpool>(log.initial_checkpoint.spec.match_id, log.replica_id);
   Result<MatchExport> output = export_log(log, [&](EventLog& events) {
     Status status = log.get_first_event() > 1 ? Status() : move_to_spool(*this, events, *spool);
     has_write_error = !status.is_ok();

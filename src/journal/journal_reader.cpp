@@ -52,7 +52,8 @@ class JournalScan::Scanner {
 
   JournalIndex take_index() {
     for (std::size_t index = 0; index < index_.logs.size(); ++index) {
-      if (ReplicaLog& log = index_.logs[index]; histories_[index].end == log.first_seed_event) {
+      if (ReplicaLog& log = index_.logs[index];
+          histories_[index].end == log.first_checkpoint_event) {
         log.history = std::move(histories_[index].locations);
       }
     }
@@ -173,12 +174,13 @@ class JournalScan::Scanner {
     if (!checkpoint.is_ok()) {
       return false;
     }
-    const CheckpointHeader& seed = checkpoint->header;
-    if (!options_.match_id.empty() && seed.spec.match_id != options_.match_id) {
+    const CheckpointHeader& initial_checkpoint = checkpoint->header;
+    if (!options_.match_id.empty() && initial_checkpoint.spec.match_id != options_.match_id) {
       return true;
     }
     const auto entry = log_indices_.find(replica_id);
-    if (entry == log_indices_.end() || index_.logs[entry->second].seed != seed ||
+    if (entry == log_indices_.end() ||
+        index_.logs[entry->second].initial_checkpoint != initial_checkpoint ||
         truncated_log_indices_.contains(entry->second)) {
       histories_.push_back(std::exchange(next_histories_[replica_id], {}));
       if (entry != log_indices_.end() && histories_.back().end == checkpoint->first_event) {
@@ -190,13 +192,13 @@ class JournalScan::Scanner {
       index_.logs.push_back({.files = &files_,
                              .replica_id = replica_id,
                              .start_time = start.wall_time,
-                             .seed = seed,
-                             .first_seed_event = checkpoint->first_event,
-                             .last_tick = seed.tick,
-                             .last_term = seed.term,
-                             .is_over = seed.is_over});
+                             .initial_checkpoint = initial_checkpoint,
+                             .first_checkpoint_event = checkpoint->first_event,
+                             .last_tick = initial_checkpoint.tick,
+                             .last_term = initial_checkpoint.term,
+                             .is_over = initial_checkpoint.is_over});
     }
-    index_.logs[log_indices_[replica_id]].seed_location = locate_bytes(start.checkpoint);
+    index_.logs[log_indices_[replica_id]].checkpoint_location = locate_bytes(start.checkpoint);
     return true;
   }
 
@@ -207,7 +209,8 @@ class JournalScan::Scanner {
     }
     const FrameEntry entry{
         locate_bytes(bytes), {header->term, header->state_hash}, header->has_events};
-    const bool is_repeated = header->tick > log.seed.tick && header->tick <= log.last_tick;
+    const bool is_repeated =
+        header->tick > log.initial_checkpoint.tick && header->tick <= log.last_tick;
     if (header->tick > log.last_tick && header->tick - log.last_tick == 1 && !log.is_over) {
       log.last_tick = header->tick;
       log.last_term = header->term;
@@ -215,15 +218,18 @@ class JournalScan::Scanner {
       if (options_.indexes_frames) {
         log.frames.push_back(entry);
       }
-    } else if (header->tick <= log.seed.tick || (is_repeated && !options_.indexes_frames)) {
-      return true;  // Frames up to the seed's tick are repeated along with a superseding start.
+    } else if (header->tick <= log.initial_checkpoint.tick ||
+               (is_repeated && !options_.indexes_frames)) {
+      return true;  // Frames up to the initial checkpoint's tick are repeated along with a
+                    // superseding start.
     } else if (is_repeated && log.get_version(header->tick) == entry.version) {
-      log.frames[header->tick - log.seed.tick - 1] = entry;
+      log.frames[header->tick - log.initial_checkpoint.tick - 1] = entry;
     } else {
-      report_corruption(entry.location.offset,
-                        fmt::format("frame {} of match \"{}\" does not follow tick {}; the rest of "
-                                    "this replica's log is ignored",
-                                    header->tick, log.seed.spec.match_id, log.last_tick));
+      report_corruption(
+          entry.location.offset,
+          fmt::format("frame {} of match \"{}\" does not follow tick {}; the rest of "
+                      "this replica's log is ignored",
+                      header->tick, log.initial_checkpoint.spec.match_id, log.last_tick));
       truncated_log_indices_.insert(log_indices_.at(log.replica_id));
     }
     return true;
@@ -280,12 +286,14 @@ Tick ReplicaLog::get_confirmed_tick() const {
 }
 
 TickVersion ReplicaLog::get_version(Tick tick) const {
-  return tick == seed.tick ? TickVersion{seed.term, seed.state_hash}
-                           : frames.at(tick - seed.tick - 1).version;
+  return tick == initial_checkpoint.tick
+             ? TickVersion{initial_checkpoint.term, initial_checkpoint.state_hash}
+             : frames.at(tick - initial_checkpoint.tick - 1).version;
 }
 
 const JournalLocation& ReplicaLog::get_location(Tick tick) const {
-  return tick == seed.tick ? seed_location : frames.at(tick - seed.tick - 1).location;
+  return tick == initial_checkpoint.tick ? checkpoint_location
+                                         : frames.at(tick - initial_checkpoint.tick - 1).location;
 }
 
 Status ReplicaLog::read_bytes(Tick tick, Bytes& bytes) const {
@@ -302,7 +310,8 @@ Result<EventLog> ReplicaLog::read_history(const EventDrain& drain) const {
     const std::string name = make_segment_name(location.segment_index);
     TICKWIRE_RETURN_IF_ERROR(files->read_file(name, location.offset, location.size, bytes));
     if (!events.load(bytes) ||
-        events.get_next_sequence() != (entry == history.end() ? first_seed_event : entry->first)) {
+        events.get_next_sequence() !=
+            (entry == history.end() ? first_checkpoint_event : entry->first)) {
       return make_error(StatusCode::kDataLoss, "{}, offset {}: the event history is malformed",
                         files->get_path(name), location.offset);
     }

@@ -36,16 +36,16 @@ struct FrameEntry {
   bool has_events = false;
 };
 
-// What one replica journaled: a seed, and the frames that follow it without a gap.
+// What one replica journaled: an initial checkpoint, and the frames that follow it without a gap.
 struct ReplicaLog {
   const FileSystem* files = nullptr;
   ReplicaId replica_id = 0;
   WallTime start_time;
-  CheckpointHeader seed;
-  JournalLocation seed_location;
-  // The events before `first_seed_event` are in EventHistoryRecords, here by their first sequence.
-  // There are none if the replica had not fetched them all.
-  EventSequence first_seed_event = 1;
+  CheckpointHeader initial_checkpoint;
+  JournalLocation checkpoint_location;
+  // The events before `first_checkpoint_event` are in EventHistoryRecords, here by their first
+  // sequence. There are none if the replica had not fetched them all.
+  EventSequence first_checkpoint_event = 1;
   std::map<EventSequence, JournalLocation> history;
   std::vector<FrameEntry> frames;  // Empty without ScanOptions::indexes_frames.
   Tick last_tick = 0;
@@ -57,19 +57,20 @@ struct ReplicaLog {
   [[nodiscard]] LogPosition get_position() const { return {last_term, last_tick}; }
   // The log has the events from this one on.
   [[nodiscard]] EventSequence get_first_event() const {
-    return history.empty() ? first_seed_event : 1;
+    return history.empty() ? first_checkpoint_event : 1;
   }
   // `saved_tick`, or the last tick of a match that was closed as ended.
   [[nodiscard]] Tick get_confirmed_tick() const;
-  // These require `seed.tick <= tick <= last_tick`; the location of the seed's tick is the seed's.
+  // These require `initial_checkpoint.tick <= tick <= last_tick`. The first has the location of
+  // that checkpoint.
   [[nodiscard]] TickVersion get_version(Tick tick) const;
   [[nodiscard]] const JournalLocation& get_location(Tick tick) const;
 
-  // Replaces `bytes` with the seed or the encoded frame of `tick`.
+  // Replaces `bytes` with the initial checkpoint or the encoded frame of `tick`.
   Status read_bytes(Tick tick, Bytes& bytes) const;
-  // Returns the events from get_first_event() up to `first_seed_event`.
+  // Returns the events from get_first_event() up to `first_checkpoint_event`.
   [[nodiscard]] Result<EventLog> read_history(const EventDrain& drain = {}) const;
-  // Requires `seed.tick < tick <= last_tick`. `buffer` is scratch space.
+  // Requires `initial_checkpoint.tick < tick <= last_tick`. `buffer` is scratch space.
   Status read_frame(Tick tick, Frame& frame, Bytes& buffer) const;
 };
 

@@ -23,8 +23,8 @@ Status JournalReplay::seek(Tick tick) {
   if (journal_.find_piece(tick) == nullptr) {
     std::string ranges;
     for (const JournalPiece& piece : journal_.get_pieces()) {
-      ranges += fmt::format("{}{} to {}", ranges.empty() ? "" : ", ", piece.log->seed.tick,
-                            piece.last_tick);
+      ranges += fmt::format("{}{} to {}", ranges.empty() ? "" : ", ",
+                            piece.log->initial_checkpoint.tick, piece.last_tick);
     }
     return make_error(StatusCode::kNotFound, "the journals lack tick {}; they have the ticks {}",
                       tick, ranges);
@@ -45,8 +45,8 @@ Status JournalReplay::advance_toward(Tick target_tick) {
   check(match_ != nullptr && !is_at_end(), "the replay has no next tick");
   const Tick tick = match_->get_tick() + 1;
   const ReplicaLog& log = *find_reaching_piece(journal_, tick).log;
-  if (log.seed.tick >= tick) {
-    return load_seed(log);
+  if (log.initial_checkpoint.tick >= tick) {
+    return load_initial_checkpoint(log);
   }
   has_frame_ = false;
   TICKWIRE_RETURN_IF_ERROR(log.read_frame(tick, frame_, buffer_));
@@ -74,7 +74,7 @@ Status JournalReplay::advance_toward(Tick target_tick) {
 bool JournalReplay::skip_to_full_state(Tick target_tick) {
   for (Tick tick = match_->get_tick() + 1; tick <= target_tick; ++tick) {
     const ReplicaLog& log = *find_reaching_piece(journal_, tick).log;
-    if (log.seed.tick >= tick || !log.read_frame(tick, frame_, buffer_).is_ok() ||
+    if (log.initial_checkpoint.tick >= tick || !log.read_frame(tick, frame_, buffer_).is_ok() ||
         !match_->recover_frame(frame_).is_ok()) {
       return false;
     }
@@ -96,18 +96,19 @@ void JournalReplay::restore_tick(Tick tick) {
 Status JournalReplay::restart_before(Tick tick) {
   const Tick start_tick = find_start_tick(tick);
   const ReplicaLog& log = *find_reaching_piece(journal_, tick).log;
-  return start_tick == log.seed.tick ? load_seed(log) : load_checkpoint(checkpoints_[start_tick]);
+  return start_tick == log.initial_checkpoint.tick ? load_initial_checkpoint(log)
+                                                   : load_checkpoint(checkpoints_[start_tick]);
 }
 
 // Starting before `tick` where possible makes its frame available.
 Tick JournalReplay::find_start_tick(Tick tick) const {
   const auto later_checkpoint = checkpoints_.lower_bound(tick);
   return std::max(later_checkpoint == checkpoints_.begin() ? 0 : std::prev(later_checkpoint)->first,
-                  find_reaching_piece(journal_, tick).log->seed.tick);
+                  find_reaching_piece(journal_, tick).log->initial_checkpoint.tick);
 }
 
-Status JournalReplay::load_seed(const ReplicaLog& log) {
-  TICKWIRE_RETURN_IF_ERROR(log.read_bytes(log.seed.tick, buffer_));
+Status JournalReplay::load_initial_checkpoint(const ReplicaLog& log) {
+  TICKWIRE_RETURN_IF_ERROR(log.read_bytes(log.initial_checkpoint.tick, buffer_));
   Result<EventLog> history = collect_history(log, journal_.get_logs());
   TICKWIRE_RETURN_IF_ERROR(history);
   TICKWIRE_RETURN_IF_ERROR(load_checkpoint(buffer_));

@@ -17,18 +17,19 @@ class JournalReplay {
 
   // From now on, keeps about 64 checkpoints in memory, which make seeking backwards fast.
   void enable_checkpoints();
-  // Simulates forward to `tick`, from the nearest of the current tick, a checkpoint and a seed.
-  // Returns kNotFound if the journal lacks the tick. Skips from a tick that the game does not
-  // reproduce to the next full state, if there is one up to `tick`.
+  // Simulates forward to `tick`, from the nearest of the current tick, a checkpoint and an initial
+  // checkpoint. Returns kNotFound if the journal lacks the tick. Skips from a tick that the game
+  // does not reproduce to the next full state, if there is one up to `tick`.
   Status seek(Tick tick);
-  // Goes to the next tick that the journal has: by one frame, or to the seed after a gap. Requires
+  // Goes to the next tick that the journal has: by one frame, or to the initial checkpoint after a
+  // gap. Requires
   // `!is_at_end()`.
   Status advance();
 
   // These require that one `seek` has succeeded. After an error they describe the last good tick.
   [[nodiscard]] bool is_at_end() const { return match_->get_tick() == journal_.get_last_tick(); }
   [[nodiscard]] const Match& get_match() const { return *match_; }
-  // The frame that produced the current tick, or null if the state came from a seed.
+  // The frame that produced the current tick, or null if the state came from an initial checkpoint.
   [[nodiscard]] const Frame* get_frame() const { return has_frame_ ? &frame_ : nullptr; }
   // The size of that frame in the journal, which may have an earlier format.
   [[nodiscard]] std::size_t get_stored_frame_bytes() const { return buffer_.size(); }
@@ -39,7 +40,7 @@ class JournalReplay {
   void restore_tick(Tick tick);
   Status restart_before(Tick tick);
   [[nodiscard]] Tick find_start_tick(Tick tick) const;
-  Status load_seed(const ReplicaLog& log);
+  Status load_initial_checkpoint(const ReplicaLog& log);
   Status load_checkpoint(ByteSpan checkpoint);
 
   const GameDefinition& game_;

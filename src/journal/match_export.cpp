@@ -125,15 +125,16 @@ std::vector<ArchiveReader> open_archives(std::string_view match_id,
 }
 
 ArchiveSummary summarize_log(const ReplicaLog& log) {
-  const MatchSpec& spec = log.seed.spec;
+  const MatchSpec& spec = log.initial_checkpoint.spec;
   return {.match_id = spec.match_id,
           .build = spec.build,
           .replica_id = log.replica_id,
           .position = log.get_position(),
           .saved_tick = log.get_confirmed_tick(),
           .is_over = log.is_over,
-          .result = log.seed.result,
-          .creation_time = log.start_time - get_tick_offset(log.seed.tick, spec.tick_rate),
+          .result = log.initial_checkpoint.result,
+          .creation_time =
+              log.start_time - get_tick_offset(log.initial_checkpoint.tick, spec.tick_rate),
           .identity = spec.identity};
 }
 
@@ -168,7 +169,7 @@ Result<EventLog> collect_history(const ReplicaLog& log, std::span<const ReplicaL
   Result<MatchExport> output = export_log(log);
   TICKWIRE_RETURN_IF_ERROR(output);
   prepend_sources(list_log_sources(logs), *output);
-  return output->events.slice(output->summary.first_event, log.first_seed_event);
+  return output->events.slice(output->summary.first_event, log.first_checkpoint_event);
 }
 
 Status export_frame(const Frame& frame, MatchExport& output) {
@@ -188,7 +189,7 @@ Status export_frame(const Frame& frame, MatchExport& output) {
 Result<MatchExport> export_log(const ReplicaLog& log, const EventDrain& drain) {
   MatchExport output{summarize_log(log)};
   Bytes bytes;
-  TICKWIRE_RETURN_IF_ERROR(log.read_bytes(log.seed.tick, bytes));
+  TICKWIRE_RETURN_IF_ERROR(log.read_bytes(log.initial_checkpoint.tick, bytes));
   const Result<Checkpoint> checkpoint = decode_checkpoint(bytes);
   TICKWIRE_RETURN_IF_ERROR(checkpoint);
   TICKWIRE_RETURN_IF_ERROR(read_checkpoint_events(*checkpoint, output.events));
@@ -201,7 +202,7 @@ Result<MatchExport> export_log(const ReplicaLog& log, const EventDrain& drain) {
   output.events.prepend(*std::move(history));
 
   Frame frame;
-  Tick tick = log.seed.tick;
+  Tick tick = log.initial_checkpoint.tick;
   for (const FrameEntry& entry : log.frames) {
     if (++tick != log.last_tick && !entry.has_events) {
       continue;
@@ -238,7 +239,7 @@ std::vector<const ReplicaLog*> select_logs(std::span<const ReplicaLog* const> lo
                                            Incarnation incarnation) {
   std::vector<const ReplicaLog*> selected;
   std::ranges::copy_if(logs, std::back_inserter(selected), [&](const ReplicaLog* log) {
-    return log->seed.spec.identity.incarnation == incarnation;
+    return log->initial_checkpoint.spec.identity.incarnation == incarnation;
   });
   return selected;
 }

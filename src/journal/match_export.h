@@ -32,7 +32,8 @@ Result<MatchExport> export_archive(const ArchiveReader& archive);
 // Extends `output` by the earlier events of `older`. Returns false, and changes nothing, unless
 // `older` starts earlier and is known to have the match's events up to the first of `output`.
 bool prepend_older_events(const MatchExport& older, MatchExport& output);
-// Returns the events before the first of `log`'s seed, as far back as it and `logs` have them.
+// Returns the events before the first of `log`'s initial checkpoint, as far back as it and `logs`
+// have them.
 Result<EventLog> collect_history(const ReplicaLog& log, std::span<const ReplicaLog* const> logs);
 
 // Returns a summary of one source for each incarnation with `match_id` that `logs` or `directories`

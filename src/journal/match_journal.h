@@ -8,7 +8,7 @@
 
 namespace tickwire {
 
-// The ticks from `log->seed.tick` to `last_tick`.
+// The ticks from `log->initial_checkpoint.tick` to `last_tick`.
 struct JournalPiece {
   const ReplicaLog* log = nullptr;
   Tick last_tick = 0;
@@ -18,8 +18,9 @@ struct JournalPiece {
 // among `logs`, any log with a saved tick is a prefix of that one up to that tick.
 [[nodiscard]] const ReplicaLog* find_newest_log(std::span<const ReplicaLog* const> logs);
 
-// The end of the history is always one log, never a merge of tails. A log starts at its seed, so
-// other logs supply the earlier ticks where they are known to belong to the same history.
+// The end of the history is always one log, never a merge of tails. A log starts at its initial
+// checkpoint, so other logs supply the earlier ticks where they are known to belong to the same
+// history.
 class MatchJournal {
  public:
   // `logs` are of one match, include `newest`, and must outlive this object.
@@ -31,7 +32,7 @@ class MatchJournal {
   [[nodiscard]] std::span<const JournalPiece> get_pieces() const { return pieces_; }
   // Returns the last piece that has the state of `tick`, or null.
   [[nodiscard]] const JournalPiece* find_piece(Tick tick) const;
-  [[nodiscard]] Tick get_first_tick() const { return pieces_.front().log->seed.tick; }
+  [[nodiscard]] Tick get_first_tick() const { return pieces_.front().log->initial_checkpoint.tick; }
   [[nodiscard]] Tick get_last_tick() const { return pieces_.back().last_tick; }
   // The highest that any log recorded. Later events are unconfirmed: clients may have received
   // them, or they may never have left one machine.

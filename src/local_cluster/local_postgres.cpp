@@ -327,7 +327,7 @@ Status LocalPostgres::create_primary() {
   // A killed server would leave files in /dev/shm with the default dynamic_shared_memory_type.
   std::vector<std::string> settings{"listen_addresses = '127.0.0.1'",
                                     "unix_socket_directories = ''",
-                                    "max_connections = 500",
+                                    "max_connections = 1000",
                                     "wal_keep_size = 256MB",
                                     "dynamic_shared_memory_type = mmap",
                                     "wal_retrieve_retry_interval = 100ms"};

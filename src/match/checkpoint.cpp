@@ -8,8 +8,8 @@ namespace tickwire {
 namespace {
 
 constexpr std::size_t kMaxStateBytes = std::size_t{1} << 30;
-// A match may be waiting for its seed, so time counts more than size, and events compress badly.
-// journal/state-hash-and-checkpoints.md has the figures.
+// A match may be waiting for its initial checkpoint, so time counts more than size, and events
+// compress badly. journal/state-hash-and-checkpoints.md has the figures.
 constexpr int kStateCompressionLevel = -1;
 constexpr int kEventCompressionLevel = -200;
 

@@ -45,7 +45,7 @@ struct CheckpointContent {
   EventLog events;
   StateSection state;
   Term history_term = 0;  // See Checkpoint.
-  // Only for a seed: the events that precede `events`, of which it keeps a summary.
+  // Only for an initial checkpoint: the events that precede `events`, of which it keeps a summary.
   EventLog omitted_events;
 };
 

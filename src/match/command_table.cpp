@@ -16,12 +16,9 @@ std::uint64_t hash_command(std::string_view command) {
   return XXH3_64bits(command.data(), command.size());
 }
 
-CommandTable::CommandTable(int tick_rate)
-    : retention_tick_count_(static_cast<Tick>(kMinCommandIdRetention.count() * tick_rate)) {}
-
 const CommandRecord* CommandTable::find_record(std::string_view command_id) const {
-  const auto entry = record_numbers_.find(command_id);
-  return entry == record_numbers_.end() ? nullptr : &records_[entry->second - evicted_count_];
+  const auto entry = record_indices_.find(command_id);
+  return entry == record_indices_.end() ? nullptr : &records_[entry->second];
 }
 
 void CommandTable::record_frame(const Frame& frame) {
@@ -33,16 +30,10 @@ void CommandTable::record_frame(const Frame& frame) {
                   receipt.reply});
     }
   }
-  while (is_full() && records_.front().tick + retention_tick_count_ <= frame.tick) {
-    byte_count_ -= count_record_bytes(records_.front());
-    record_numbers_.erase(records_.front().command_id);
-    records_.pop_front();
-    ++evicted_count_;
-  }
 }
 
 void CommandTable::add_record(CommandRecord record) {
-  if (record_numbers_.emplace(record.command_id, evicted_count_ + records_.size()).second) {
+  if (record_indices_.emplace(record.command_id, records_.size()).second) {
     byte_count_ += count_record_bytes(record);
     records_.push_back(std::move(record));
   }

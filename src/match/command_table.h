@@ -9,10 +9,8 @@
 
 namespace tickwire {
 
-// Every id is kept while the table is below kMaxCommandTableBytes. Above that size, the ids that
-// are older than kMinCommandIdRetention of match time are evicted, oldest first.
+// No id is ever evicted, because its repeat would be applied again. A full table takes no new id.
 inline constexpr std::size_t kMaxCommandTableBytes = std::size_t{1} << 20;
-inline constexpr std::chrono::seconds kMinCommandIdRetention = std::chrono::minutes(10);
 
 struct CommandRecord {
   std::string command_id;
@@ -26,8 +24,6 @@ struct CommandRecord {
 
 class CommandTable {
  public:
-  explicit CommandTable(int tick_rate);
-
   // Returns null if no command with `command_id` was applied.
   [[nodiscard]] const CommandRecord* find_record(std::string_view command_id) const;
   // True while the primary must refuse new ids.
@@ -35,7 +31,7 @@ class CommandTable {
   // True after any command, with or without an id.
   [[nodiscard]] bool has_applied_command() const { return has_applied_command_; }
 
-  // Adds the commands of `frame`, and evicts old ones. A second call for one frame does nothing.
+  // Adds the commands of `frame`. A second call for one frame does nothing.
   void record_frame(const Frame& frame);
 
   void save(ByteWriter& writer) const;
@@ -45,12 +41,9 @@ class CommandTable {
  private:
   void add_record(CommandRecord record);
 
-  Tick retention_tick_count_;
   bool has_applied_command_ = false;
   std::deque<CommandRecord> records_;  // By tick.
-  // A record's index is its number minus `evicted_count_`.
-  std::map<std::string, std::size_t, std::less<>> record_numbers_;
-  std::size_t evicted_count_ = 0;
+  std::map<std::string, std::size_t, std::less<>> record_indices_;
   std::size_t byte_count_ = 0;
 };
 

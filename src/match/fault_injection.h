@@ -2,6 +2,7 @@
 // `allows_fault_injection`. test_support/fault_commands.h has the implementation.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <string_view>
@@ -27,8 +28,8 @@ struct FaultCommandHandlers {
   bool (*run_player_command)(Simulation& simulation, std::string_view command);
 };
 
-// A weak symbol, so that nodes, replays and checks need no parameter for it. Its address is null in
-// a program that links only tickwire::node.
-extern "C" [[gnu::weak]] const FaultCommandHandlers tickwire_fault_command_handlers;
+// One per process, so that nodes, replays and checks need no parameter for it. It stays null in a
+// program that links only tickwire::node.
+inline std::atomic<const FaultCommandHandlers*> fault_command_handlers = nullptr;
 
 }  // namespace tickwire

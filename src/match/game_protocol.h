@@ -58,9 +58,12 @@ struct LoadLevelRequest {
   TICKWIRE_FIELDS(levels, waits)
 };
 
+// Shows that the process of an unused instance still serves requests. It does not call the game.
+struct HeartbeatRequest {};
+
 using GameRequest =
     std::variant<LoadGameRequest, StartGameRequest, RestoreGameRequest, RunTickRequest,
-                 SaveGameRequest, SelectObjectsRequest, LoadLevelRequest>;
+                 SaveGameRequest, SelectObjectsRequest, LoadLevelRequest, HeartbeatRequest>;
 
 // Starts each response. The body follows it if `status` is OK.
 struct GameResponseHeader {

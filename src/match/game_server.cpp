@@ -4,6 +4,7 @@
 #include "match/game_exception.h"
 #include "match/game_restore.h"
 #include "match/match_setup.h"
+#include "world/view.h"
 #include "world/world_access.h"
 
 namespace tickwire {
@@ -12,8 +13,9 @@ GameResponseParts GameServer::handle_request(const GameRequest& request) {
   header_.log_messages.clear();
   body_.clear();
   appends_world_ = false;
-  header_.status = catch_game_exception(
-      [&] { return std::visit([this](const auto& content) { return serve(content); }, request); });
+  header_.status = catch_game_exception([&] {
+    return std::visit([this](const auto& content) { return this->serve(content); }, request);
+  });
   response_.clear();
   ByteWriter writer(response_);
   write_values(writer, header_);
@@ -141,8 +143,14 @@ void GameServer::select_objects(const World& world, const ViewerMask& viewers) {
   selection_.viewers = {};
   selection_.masks.clear();
   selection_.error.clear();
+  ViewerMask sources{};
   for (PlayerIndex viewer = 0; mask_ && viewer < world.get_layout().viewer_capacity; ++viewer) {
-    if (!has_viewer(viewers, viewer)) {
+    if (has_viewer(viewers, viewer)) {
+      add_viewer(sources, get_view_source(world, viewer));
+    }
+  }
+  for (PlayerIndex viewer = 0; mask_ && viewer < world.get_layout().viewer_capacity; ++viewer) {
+    if (!has_viewer(sources, viewer)) {
       continue;
     }
     std::ranges::fill(mask_->get_words(), 0);

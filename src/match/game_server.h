@@ -39,6 +39,7 @@ class GameServer {
   Status serve(const SaveGameRequest& request);
   Status serve(const SelectObjectsRequest& request);
   Status serve(const LoadLevelRequest& request);
+  static Status serve(const HeartbeatRequest& /*request*/) { return {}; }
 
   [[nodiscard]] Status require_status(GameStatus status) const;
   void write_outputs(bool needs_saved_state, const ViewerMask& viewers);

@@ -67,10 +67,11 @@ Result<std::unique_ptr<Match>> Match::create(const GameDefinition& game, MatchSp
   Result<std::unique_ptr<Match>> match = construct(game, std::move(spec), std::move(setup));
   TICKWIRE_RETURN_IF_ERROR(match);
   Simulation& simulation = (*match)->parts_->simulation;
-  TICKWIRE_RETURN_IF_ERROR(catch_game_exception([&] {
+  const auto start_game = [&] {
     TICKWIRE_RETURN_IF_ERROR(simulation.start_game());
     return (*match)->commit_start(simulation.get_outputs(), simulation.save_game());
-  }));
+  };
+  TICKWIRE_RETURN_IF_ERROR(catch_game_exception(start_game));
   return match;
 }
 
@@ -296,10 +297,11 @@ Status Match::repeat_frame(const Frame& frame, Step step) {
 Status Match::simulate_frame(const Frame& frame) {
   return run_step([&]() -> Status {
     Simulation& simulation = parts_->simulation;
-    TICKWIRE_RETURN_IF_ERROR(repeat_frame(frame, [&](Frame& copy) {
+    const auto run_tick = [&](Frame& copy) {
       TICKWIRE_RETURN_IF_ERROR(prepare_game(/*requires_equal_bytes=*/true));
       return simulation.run_tick(copy, /*is_primary=*/false);
-    }));
+    };
+    TICKWIRE_RETURN_IF_ERROR(repeat_frame(frame, run_tick));
     TICKWIRE_RETURN_IF_ERROR(commit_simulated_frame(
         frame, simulation.get_outputs(),
         needs_saved_state(frame) ? simulation.save_game() : empty_saved_state));

@@ -49,7 +49,7 @@ Result<std::shared_ptr<const WorldLayout>> create_match_layout(
 Result<MatchSetup> create_match_setup(const GameDefinition& game, const MatchSpec& spec) {
   TICKWIRE_RETURN_IF_ERROR(validate_match_spec(spec, game));
   TICKWIRE_RETURN_IF_ERROR(validate_match_build(spec, game));
-  if (spec.allows_fault_injection && &tickwire_fault_command_handlers == nullptr) {
+  if (spec.allows_fault_injection && fault_command_handlers == nullptr) {
     return make_error(StatusCode::kFailedPrecondition,
                       "match \"{}\" has allows_fault_injection, which requires a program that "
                       "links tickwire::server",

@@ -13,6 +13,7 @@ constexpr std::uint64_t kIdentityFlag = 4;
 constexpr std::uint64_t kLabelsFlag = 8;
 constexpr std::uint64_t kSeatEventsFlag = 16;
 constexpr std::uint64_t kDoubleFailureFlag = 32;
+constexpr std::uint64_t kBroadcastFlag = 64;
 
 auto tie_fixed_fields(auto& spec) {
   return std::tie(spec.match_id, spec.build, spec.seed, spec.player_capacity,
@@ -45,7 +46,8 @@ void Serializer<MatchSpec>::write(ByteWriter& writer, const MatchSpec& spec) {
                       (has_cap ? kDownlinkCapFlag : 0) | (has_identity ? kIdentityFlag : 0) |
                       (spec.labels.empty() ? 0 : kLabelsFlag) |
                       (spec.has_seat_events ? kSeatEventsFlag : 0) |
-                      (spec.failure_tolerance == 2 ? kDoubleFailureFlag : 0));
+                      (spec.failure_tolerance == 2 ? kDoubleFailureFlag : 0) |
+                      (spec.broadcast ? kBroadcastFlag : 0));
   if (has_cap) {
     write_values(writer, spec.max_downlink_kbit_s);
   }
@@ -54,6 +56,9 @@ void Serializer<MatchSpec>::write(ByteWriter& writer, const MatchSpec& spec) {
   }
   if (!spec.labels.empty()) {
     write_values(writer, spec.labels);
+  }
+  if (spec.broadcast) {
+    write_values(writer, *spec.broadcast);
   }
 }
 
@@ -75,8 +80,12 @@ void Serializer<MatchSpec>::read(ByteReader& reader, MatchSpec& spec) {
   if ((flags & kLabelsFlag) != 0) {
     read_values(reader, spec.labels);
   }
+  spec.broadcast.reset();
+  if ((flags & kBroadcastFlag) != 0) {
+    read_values(reader, spec.broadcast.emplace());
+  }
   if ((flags & ~(kFaultInjectionFlag | kDownlinkCapFlag | kIdentityFlag | kLabelsFlag |
-                 kSeatEventsFlag | kDoubleFailureFlag)) != 0) {
+                 kSeatEventsFlag | kDoubleFailureFlag | kBroadcastFlag)) != 0) {
     reader.fail();
   }
 }
@@ -137,6 +146,12 @@ Status validate_match_spec(const MatchSpec& spec, const GameDefinition& game) {
   TICKWIRE_RETURN_IF_ERROR(validate_range("standby_count", spec.standby_count, 0, 2));
   TICKWIRE_RETURN_IF_ERROR(validate_failure_tolerance(spec));
   TICKWIRE_RETURN_IF_ERROR(validate_downlink_cap(spec.max_downlink_kbit_s));
+  if (spec.broadcast) {
+    TICKWIRE_RETURN_IF_ERROR(
+        validate_range("broadcast.delay_s", spec.broadcast->delay_s, 0, kMaxBroadcastDelaySeconds));
+    TICKWIRE_RETURN_IF_ERROR(
+        validate_range("broadcast.view_rate", spec.broadcast->view_rate, 1, kMaxTickRate));
+  }
   return MatchParameters::create(game.parameters, spec.parameters).get_status();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "common/serialization.h"
@@ -30,6 +31,17 @@ inline constexpr std::size_t kMaxLabelCount = 8;
 // They are in every copy of the match's record.
 inline constexpr std::size_t kMaxLabelBytes = 256;
 
+inline constexpr int kMaxBroadcastDelaySeconds = 600;
+
+// See docs/broadcast.md.
+struct BroadcastSettings {
+  int delay_s = 60;
+  int view_rate = 20;  // The least views per second, up to the tick rate.
+
+  TICKWIRE_FIELDS(delay_s, view_rate)
+  bool operator==(const BroadcastSettings&) const = default;
+};
+
 // Everything that is fixed when a match is created.
 struct MatchSpec {
   std::string match_id;
@@ -51,6 +63,7 @@ struct MatchSpec {
   MatchIdentity identity;
   MatchLabels labels{};
   bool has_seat_events = false;  // See match/event_types.h.
+  std::optional<BroadcastSettings> broadcast{};
 
   bool operator==(const MatchSpec&) const = default;
 };

@@ -19,7 +19,6 @@ MatchState::MatchState(MatchSpec spec, const std::shared_ptr<const WorldLayout>&
       world(layout),
       random(header.spec.seed),
       seats(header.spec.player_capacity, header.spec.spectator_capacity),
-      commands(header.spec.tick_rate),
       rewind_history(layout, header.spec.tick_rate) {}
 
 StateSection MatchState::save_section(ByteSpan private_bytes) const {
@@ -54,7 +53,7 @@ Status MatchState::load_section(ByteSpan section, Tick tick) {
   std::uint64_t random_state = 0;
   ByteSpan private_bytes;
   read_values(reader, random_state, next_private_hash_tick, private_bytes);
-  commands = CommandTable(header.spec.tick_rate);
+  commands = CommandTable();
   KickPositions kicks;
   if (!reader.get_remaining().empty()) {
     commands.load(reader);

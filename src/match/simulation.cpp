@@ -25,6 +25,16 @@ ViewerMask select_group_members(const World& world, GroupId group) {
   return members;
 }
 
+// The seat's next holder must not inherit the followers.
+void release_viewer(World& world, PlayerIndex player) {
+  for (Viewer& viewer : WorldAccess::get_viewers(world)) {
+    if (viewer.get_followed_player() == player) {
+      viewer = {.group = viewer.group};
+    }
+  }
+  world.set_viewer(player, {});
+}
+
 }  // namespace
 
 Simulation::Simulation(MatchState& state, MatchSetup setup)
@@ -159,7 +169,7 @@ bool Simulation::change_seat(const SeatChange& change) {
       break;
     case SeatChange::Kind::kLeave:
       game.handle_leave(*this, player, change.leave_reason);
-      state_.world.set_viewer(player, {});
+      release_viewer(state_.world, player);
       emit_seat_event(kLeaveEventType, change);
       break;
   }
@@ -218,7 +228,7 @@ void Simulation::finish_tick() {
 
 void Simulation::run_backend_command(std::string_view command) {
   if (!state_.header.spec.allows_fault_injection ||
-      !tickwire_fault_command_handlers.run_backend_command(*this, command)) {
+      !fault_command_handlers.load()->run_backend_command(*this, command)) {
     setup_.game->handle_backend_command(*this, command);
   }
 }
@@ -273,8 +283,8 @@ void Simulation::run_input(const FrameInput& entry) {
       setup_.game->apply_input(*this, context);
     }
   } else if (state_.header.spec.allows_fault_injection &&
-             tickwire_fault_command_handlers.run_player_command(*this,
-                                                                to_string_view(*entry.command))) {
+             fault_command_handlers.load()->run_player_command(*this,
+                                                               to_string_view(*entry.command))) {
     return;
   } else {
     setup_.game->handle_player_command(*this, entry.player, *entry.command);

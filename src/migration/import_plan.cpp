@@ -104,8 +104,12 @@ class Planner {
         record = MatchConfig{RecordIdentity{record}};
         report.revision = 0;
       } else if (!record.is_final() && (report.revision > 0 || !copies.empty())) {
-        record.phase = MatchPhase::kEnded;
-        if (std::ranges::none_of(copies, &ArchiveSummary::has_saved_end, &OldCopy::summary)) {
+        if (const auto last =
+                std::ranges::find_if(copies, &ArchiveSummary::has_saved_end, &OldCopy::summary);
+            last != copies.end()) {
+          record.phase = MatchPhase::kEnded;
+          record.min_tick = std::max(record.min_tick, last->summary.position.tick);
+        } else {
           record.phase = MatchPhase::kAborted;
           record.abort_cause = AbortCause::kUnknown;
           record.end_reason = "the match had no outcome when its cluster was migrated";

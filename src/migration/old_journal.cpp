@@ -121,7 +121,8 @@ void assign_store_ids(const FileSystem& files, std::vector<OldCopy>& copies) {
 }  // namespace
 
 std::string OldCopy::describe_location() const {
-  return log ? "the log in " + files->get_path(make_segment_name(log->seed_location.segment_index))
+  return log ? "the log in " +
+                   files->get_path(make_segment_name(log->checkpoint_location.segment_index))
              : files->get_path(file_name);
 }
 

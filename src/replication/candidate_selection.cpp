@@ -10,10 +10,13 @@ namespace {
 // of which the first would then claim.
 constexpr int kLoadTolerancePermille = 20;
 
-bool is_worse(StandbyRank rank, StandbyRank peer_rank) {
-  return rank.is_slow != peer_rank.is_slow
-             ? rank.is_slow
-             : rank.load_permille > peer_rank.load_permille + kLoadTolerancePermille;
+bool is_worse(const TakeoverBid& bid, const TakeoverBid& peer_bid) {
+  if (bid.rank.is_degraded() != peer_bid.rank.is_degraded()) {
+    return bid.rank.is_degraded();
+  }
+  return bid.is_assigned != peer_bid.is_assigned
+             ? peer_bid.is_assigned
+             : bid.rank.load_permille > peer_bid.rank.load_permille + kLoadTolerancePermille;
 }
 
 }  // namespace
@@ -27,14 +30,14 @@ void CandidateSelection::handle_peer_bid(const TakeoverBid& bid) {
   }
 }
 
-bool CandidateSelection::update_decision(StandbyRank rank) {
+bool CandidateSelection::update_decision(const TakeoverBid& own_bid) {
   if (!peer_bid_) {
     return false;
   }
   const bool has_peer_declined = peer_bid_->decision == kDeclined;
   TakeoverBid::Decision decision = decision_;
   if (decision == kUndecided && (is_first_standby_ || has_peer_declined)) {
-    decision = is_worse(rank, peer_bid_->rank) ? kDeclined : kClaimed;
+    decision = is_worse(own_bid, *peer_bid_) ? kDeclined : kClaimed;
   } else if (is_first_standby_ && has_peer_declined) {
     decision = kClaimed;
   }

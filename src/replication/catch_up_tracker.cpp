@@ -25,7 +25,7 @@ void CatchUpTracker::update(const ReplicaState& state, Tick known_tick, bool is_
     progress_time_ = now;
   }
   const bool awaits_first_frame =
-      state.simulated_tick == state.seed_tick && !state.log.get_last_position().is_final;
+      state.simulated_tick == state.initial_tick && !state.log.get_last_position().is_final;
   if (is_loading || (is_learner && (is_behind || awaits_first_frame))) {
     is_catching_up_ = true;
   } else if (backlog_tick_count <= state.count_ticks(kMaxLag / 2)) {

@@ -7,8 +7,8 @@
 namespace tickwire::replication {
 namespace {
 
-// Starts when the last replica has loaded its game and its seed. Loads have their own timeout on
-// each host.
+// Starts when the last replica has loaded its game and its initial checkpoint. Loads have their own
+// timeout on each host.
 constexpr Duration kSeedingTimeout = 3s;
 // A load may take longer than a drain. The request is then repeated on another node.
 constexpr Duration kMaxLoadTimeWhileLeaving = 1s;
@@ -17,7 +17,7 @@ constexpr Duration kMaxExclusiveLoadTime = 250ms;
 
 }  // namespace
 
-Creation::Creation(ReplicaState& state, FollowerSet& learners, const RecordIdentity& identity,
+Creation::Creation(ReplicaState& state, StreamSet& learners, const RecordIdentity& identity,
                    const Bytes& extension, TimePoint now)
     : state_(state),
       learners_(learners),
@@ -36,7 +36,7 @@ Creation::Creation(ReplicaState& state, FollowerSet& learners, const RecordIdent
 
 Status Creation::update(TimePoint now) {
   poll_time_ = now + state_.get_heartbeat_interval();
-  for (Follower& learner : learners_) {
+  for (ReplicationStream& learner : learners_) {
     learner.update(!learner.get_progress().ack_time, now);
   }
   if (now >= notice_time_) {
@@ -46,7 +46,7 @@ Status Creation::update(TimePoint now) {
 }
 
 Status Creation::seed_standbys(TimePoint now) {
-  if (!state_.has_loaded_game || std::ranges::any_of(learners_, &Follower::is_preparing)) {
+  if (!state_.has_loaded_game || std::ranges::any_of(learners_, &ReplicationStream::is_preparing)) {
     if (state_.is_draining && now - start_time_ > kMaxLoadTimeWhileLeaving) {
       return {StatusCode::kUnavailable, "the node that was loading the game is leaving"};
     }
@@ -63,7 +63,8 @@ Status Creation::seed_standbys(TimePoint now) {
     return make_error(StatusCode::kUnavailable, "the standbys were not seeded within {} ms",
                       to_milliseconds(kSeedingTimeout));
   }
-  learners_.remove_learners([](const Follower& learner) { return !learner.is_eligible(); }, now);
+  learners_.remove_learners([](const ReplicationStream& learner) { return !learner.is_eligible(); },
+                            now);
   if (std::ssize(learners_) < proposal_.standby_count) {
     const Status& status = learners_.get_search_status();
     if (status.is_ok()) {
@@ -89,7 +90,7 @@ void Creation::place_learners_during_load(TimePoint now) {
     return;
   }
   learners_.remove_learners(
-      [](const Follower& learner) {
+      [](const ReplicationStream& learner) {
         return !learner.is_eligible() && learner.get_load_status().is_ok();
       },
       now);
@@ -99,12 +100,13 @@ void Creation::place_learners_during_load(TimePoint now) {
 }
 
 void Creation::register_when_ready(TimePoint now) {
-  if (!std::ranges::all_of(learners_,
-                           [&](const Follower& learner) { return learner.is_responsive(now); })) {
+  if (!std::ranges::all_of(learners_, [&](const ReplicationStream& learner) {
+        return learner.is_responsive(now);
+      })) {
     return;
   }
   MatchConfig config = proposal_;
-  for (const Follower& learner : learners_) {
+  for (const ReplicationStream& learner : learners_) {
     config.standbys.push_back(learner.get_endpoint());
   }
   if (config.standby_count > 0 && !witnesses_.select_witnesses(config, now)) {

@@ -1,7 +1,7 @@
 // The role of a new match's first replica, until the match is registered.
 #pragma once
 
-#include "replication/follower_set.h"
+#include "replication/stream_set.h"
 #include "replication/witness_selector.h"
 
 namespace tickwire::replication {
@@ -10,7 +10,7 @@ namespace tickwire::replication {
 class Creation {
  public:
   // Both references must outlive the role.
-  Creation(ReplicaState& state, FollowerSet& learners, const RecordIdentity& identity,
+  Creation(ReplicaState& state, StreamSet& learners, const RecordIdentity& identity,
            const Bytes& extension, TimePoint now);
 
   // Returns an error if the match cannot be created. Its registration has not started then.
@@ -24,7 +24,7 @@ class Creation {
   void send_creation_notices(TimePoint now);
 
   ReplicaState& state_;
-  FollowerSet& learners_;
+  StreamSet& learners_;
   WitnessSelector witnesses_;
   MatchConfig proposal_;
   TimePoint start_time_;

@@ -27,9 +27,9 @@ bool is_urgent(HandoverReason reason) {
          reason == HandoverReason::kOverload || reason == HandoverReason::kGameCrashed;
 }
 
-bool is_listed_and_usable(const FollowerSet& followers, const Follower& follower) {
-  return followers.is_listed(follower) && !follower.is_terminated() &&
-         !follower.get_progress().health.is_diverged;
+bool is_listed_and_usable(const StreamSet& streams, const ReplicationStream& stream) {
+  return streams.is_listed(stream) && !stream.is_terminated() &&
+         !stream.get_progress().health.is_diverged;
 }
 
 }  // namespace
@@ -44,8 +44,8 @@ void Handover::update(TimePoint now) {
   reason_since_ = !plan.reason && !state_.is_draining ? kNever : std::min(reason_since_, now);
   takeover_allowed_since_ = plan.allows_takeover ? std::min(takeover_allowed_since_, now) : kNever;
   needs_takeover_ = takeover_allowed_since_ <= now - 2 * state_.options.failure_timeout;
-  for (Follower& follower : followers_) {
-    follower.set_too_slow(plan.replaces_standby && followers_.is_listed(follower));
+  for (ReplicationStream& stream : streams_) {
+    stream.set_too_slow(plan.replaces_standby && streams_.is_listed(stream));
   }
   if (state_.channel.get_proposal() == nullptr) {
     if (successor_id_ == 0 && plan.reason && plan.successor_id != 0 && now >= next_attempt_time_) {
@@ -64,14 +64,14 @@ void Handover::record_crashes(std::vector<GameCrash> crashes) {
   next_attempt_time_ = TimePoint::min();
 }
 
-StandbyObservation Handover::observe_standby(const Follower& follower, TimePoint now) const {
-  return {.id = follower.get_id(),
-          .health = follower.get_progress().health,
-          .is_responsive = follower.is_responsive(now) && !follower.get_progress().seal_time,
-          .is_blocking = follower.is_blocking(),
-          .is_known_to_clients = follower.get_listing_time() <= now - kClientHandshakeTime,
-          .lacks_history = followers_.lacks_history(follower),
-          .random_bits = follower.get_id() + state_.config.term};
+StandbyObservation Handover::observe_standby(const ReplicationStream& stream, TimePoint now) const {
+  return {.id = stream.get_id(),
+          .health = stream.get_progress().health,
+          .is_responsive = stream.is_responsive(now) && !stream.get_progress().seal_time,
+          .is_blocking = stream.is_blocking(),
+          .is_known_to_clients = stream.get_listing_time() <= now - kClientHandshakeTime,
+          .lacks_history = streams_.lacks_history(stream),
+          .random_bits = stream.get_id() + state_.config.term};
 }
 
 OutcomeObservation Handover::observe_outcome(TimePoint now) {
@@ -80,7 +80,12 @@ OutcomeObservation Handover::observe_outcome(TimePoint now) {
   // A successor would wait for its game too.
   const bool awaits_game = state_.is_tick_running && state_.replicated_tick == last.tick &&
                            state_.release_time < now - timeout;
-  if (awaits_game || (inherited_tick_ > 0 && state_.replicated_tick <= inherited_tick_)) {
+  const bool receives_clients = state_.host.get_client_receive_time() > now - timeout;
+  // A pause that is over needs no move, and the worker's balancer knows where there is room.
+  const bool lacked_cpu =
+      receives_clients && (state_.rank.is_behind || now < state_.pause_detector.get_grace_end());
+  if (awaits_game || lacked_cpu ||
+      (inherited_tick_ > 0 && state_.replicated_tick <= inherited_tick_)) {
     probe_grace_end_ = now + kProbeGrace;
   }
   if (state_.replicated_tick >= timed_tick_) {
@@ -97,7 +102,7 @@ OutcomeObservation Handover::observe_outcome(TimePoint now) {
           .is_slow = counts_machine && state_.rank.is_slow,
           .has_slow_probes = counts_machine && state_.host.has_slow_probes(),
           .has_local_queue = state_.host.has_local_queue(),
-          .receives_clients = state_.host.get_client_receive_time() > now - timeout};
+          .receives_clients = receives_clients};
 }
 
 std::optional<HandoverReason> Handover::poll_fault(TimePoint now) {
@@ -121,9 +126,9 @@ std::optional<HandoverReason> Handover::poll_fault(TimePoint now) {
 MovePlan Handover::update_plan(TimePoint now) {
   std::array<StandbyObservation, kMaxStandbyCount> observations;
   std::size_t count = 0;
-  for (const Follower& follower : followers_) {
-    if (is_listed_and_usable(followers_, follower)) {
-      observations.at(count++) = observe_standby(follower, now);
+  for (const ReplicationStream& stream : streams_) {
+    if (is_listed_and_usable(streams_, stream)) {
+      observations.at(count++) = observe_standby(stream, now);
     }
   }
   const std::span standbys(observations.data(), count);
@@ -143,10 +148,10 @@ MovePlan Handover::update_plan(TimePoint now) {
 
 std::vector<Successor> Handover::list_successors(TimePoint now) const {
   std::vector<Successor> successors;
-  for (const Follower& follower : followers_) {
-    if (is_listed_and_usable(followers_, follower) &&
-        is_ready_successor(observe_standby(follower, now), HandoverReason::kHighLoad)) {
-      successors.push_back({follower.get_endpoint(), follower.get_progress().health.rank});
+  for (const ReplicationStream& stream : streams_) {
+    if (is_listed_and_usable(streams_, stream) &&
+        is_ready_successor(observe_standby(stream, now), HandoverReason::kHighLoad)) {
+      successors.push_back({stream.get_endpoint(), stream.get_progress().health.rank});
     }
   }
   return successors;
@@ -160,15 +165,15 @@ bool Handover::poll_quorum(TimePoint now) {
 bool Handover::has_live_replica_quorum() const {
   return state_.channel.get_monitor().has_quorum(
       /*counts_self=*/true, [&](const VoterMonitor::Peer& peer) {
-        const Follower* const follower = followers_.find(peer.endpoint.id);
-        return follower != nullptr && !follower->is_lost();
+        const ReplicationStream* const stream = streams_.find(peer.endpoint.id);
+        return stream != nullptr && !stream->is_lost();
       });
 }
 
 // Returns whether a handover that starts now would stop the match only briefly. It takes a round
 // trip to the successor, one to the voters, and a message to the successor. A client whose address
 // the successor lacks loses several round trips, so even unsaved events wait for that.
-bool Handover::poll_short_stall(const Follower& successor, TimePoint now) {
+bool Handover::poll_short_stall(const ReplicationStream& successor, TimePoint now) {
   if (successor.get_progress().health.is_missing_clients) {
     return false;
   }
@@ -192,7 +197,7 @@ void Handover::start(HandoverReason reason, ReplicaId successor_id, TimePoint no
   reason_ = reason;
   is_deferrable_ = is_optional() || (!state_.is_diverged && !is_urgent(reason) &&
                                      now - kMaxDeferral < reason_since_);
-  Follower* successor = followers_.find(successor_id);
+  ReplicationStream* successor = streams_.find(successor_id);
   // On a full link, the queries may pass only once the ticks have stopped.
   if (!(is_deferrable_ ? poll_short_stall(*successor, now)
                        : poll_quorum(now) || (is_urgent(reason) && has_live_replica_quorum())) ||
@@ -200,9 +205,10 @@ void Handover::start(HandoverReason reason, ReplicaId successor_id, TimePoint no
     return;
   }
   if (takeover_allowed_since_ != kNever) {
-    // A seed would keep the link full, and the successor cannot use this primary's learners.
-    followers_.remove_learners([](const Follower& /*learner*/) { return true; }, now);
-    successor = followers_.find(successor_id);
+    // An initial checkpoint would keep the link full, and the successor cannot use this primary's
+    // learners.
+    streams_.remove_learners([](const ReplicationStream& /*learner*/) { return true; }, now);
+    successor = streams_.find(successor_id);
   }
   start_time_ = now;
   successor_id_ = successor_id;
@@ -218,8 +224,8 @@ void Handover::start(HandoverReason reason, ReplicaId successor_id, TimePoint no
 }
 
 void Handover::propose_when_caught_up(TimePoint now) {
-  const Follower* const successor = followers_.find(successor_id_);
-  const bool is_ready = successor != nullptr && is_listed_and_usable(followers_, *successor) &&
+  const ReplicationStream* const successor = streams_.find(successor_id_);
+  const bool is_ready = successor != nullptr && is_listed_and_usable(streams_, *successor) &&
                         is_ready_successor(observe_standby(*successor, now), reason_);
   if (successor == nullptr || now >= timeout_time_ ||
       (is_urgent(reason_) ? successor->is_lost() : !is_ready)) {
@@ -230,7 +236,7 @@ void Handover::propose_when_caught_up(TimePoint now) {
   }
   // Its simulated tick shows that it holds the last frame and has not diverged.
   const Tick last_tick = state_.log.get_last_tick();
-  const FollowerProgress& progress = successor->get_progress();
+  const StreamProgress& progress = successor->get_progress();
   // Under rule D4, the other standby must reach min_tick too, to be able to continue alone.
   if (!is_ready || (state_.requires_all_standbys() && state_.replicated_tick < last_tick) ||
       std::min(progress.held_tick, progress.simulated_tick) < last_tick ||

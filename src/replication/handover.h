@@ -1,9 +1,9 @@
 // Gathers a primary's observations for the move planner, and carries out the planned handover.
 #pragma once
 
-#include "replication/follower_set.h"
 #include "replication/move_planner.h"
 #include "replication/stagger.h"
+#include "replication/stream_set.h"
 
 namespace tickwire::replication {
 
@@ -11,8 +11,8 @@ namespace tickwire::replication {
 // if it is still leaving or unfit.
 class Handover {
  public:
-  Handover(ReplicaState& state, FollowerSet& followers)
-      : state_(state), followers_(followers), inherited_tick_(state.log.get_last_tick()) {
+  Handover(ReplicaState& state, StreamSet& streams)
+      : state_(state), streams_(streams), inherited_tick_(state.log.get_last_tick()) {
     state_.outcome_monitor.reset_sum();
   }
 
@@ -24,14 +24,15 @@ class Handover {
 
   // True while this primary must not tick: it waits for its successor, or for the proposal.
   [[nodiscard]] bool is_active() const;
-  [[nodiscard]] bool is_awaiting(const Follower& follower) const {
-    return follower.get_id() == successor_id_;
+  [[nodiscard]] bool is_awaiting(const ReplicationStream& stream) const {
+    return stream.get_id() == successor_id_;
   }
   // True if the standbys should not wait for the handover any longer.
   [[nodiscard]] bool needs_takeover() const { return needs_takeover_; }
 
  private:
-  [[nodiscard]] StandbyObservation observe_standby(const Follower& follower, TimePoint now) const;
+  [[nodiscard]] StandbyObservation observe_standby(const ReplicationStream& stream,
+                                                   TimePoint now) const;
   OutcomeObservation observe_outcome(TimePoint now);
   std::optional<HandoverReason> poll_fault(TimePoint now);
   MovePlan update_plan(TimePoint now);
@@ -39,12 +40,12 @@ class Handover {
   [[nodiscard]] bool has_game_crashed() const { return crash_tick_ == state_.log.get_last_tick(); }
   [[nodiscard]] bool poll_quorum(TimePoint now);
   [[nodiscard]] bool has_live_replica_quorum() const;
-  [[nodiscard]] bool poll_short_stall(const Follower& successor, TimePoint now);
+  [[nodiscard]] bool poll_short_stall(const ReplicationStream& successor, TimePoint now);
   void start(HandoverReason reason, ReplicaId successor_id, TimePoint now);
   void propose_when_caught_up(TimePoint now);
 
   ReplicaState& state_;
-  FollowerSet& followers_;
+  StreamSet& streams_;
   Tick inherited_tick_;  // The last one that this primary did not run itself.
   Stagger leave_stagger_{0ms, 300ms};
   TimePoint probe_grace_end_ = TimePoint::min();

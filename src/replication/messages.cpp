@@ -11,12 +11,13 @@ namespace {
 constexpr std::uint64_t kMaxPosition = std::uint64_t{1} << 52;
 constexpr Duration kMaxMatchTime = std::chrono::years(10);
 
-bool is_valid_chunk(const SeedChunkMessage& chunk) {
-  if (chunk.seed_bytes > kMaxSeedBytes || chunk.index > chunk.seed_bytes / kSeedChunkBytes) {
+bool is_valid_chunk(const CheckpointChunkMessage& chunk) {
+  if (chunk.checkpoint_bytes > kMaxInitialCheckpointBytes ||
+      chunk.index > chunk.checkpoint_bytes / kCheckpointChunkBytes) {
     return false;
   }
-  const std::size_t remaining_bytes = chunk.seed_bytes - chunk.index * kSeedChunkBytes;
-  return chunk.data.size() == std::min(remaining_bytes, kSeedChunkBytes) &&
+  const std::size_t remaining_bytes = chunk.checkpoint_bytes - chunk.index * kCheckpointChunkBytes;
+  return chunk.data.size() == std::min(remaining_bytes, kCheckpointChunkBytes) &&
          std::max(chunk.position.tick, chunk.position.offset) <= kMaxPosition;
 }
 
@@ -26,7 +27,7 @@ bool is_valid_body(const MessageBody& body) {
           [](const StreamMessage& stream) {
             return stream.match_time >= -kMaxMatchTime && stream.match_time <= kMaxMatchTime;
           },
-          [](const SeedChunkMessage& chunk) { return is_valid_chunk(chunk); },
+          [](const CheckpointChunkMessage& chunk) { return is_valid_chunk(chunk); },
           [](const CreationNotice& notice) { return validate_match_config(notice.config).is_ok(); },
           [](const auto& /*other*/) { return true; }},
       body);

@@ -19,8 +19,8 @@ inline constexpr std::size_t kBulkSliceBytes = 1024;
 inline constexpr std::size_t kMaxMissingRangeCount = 100;
 // One TakeoverQuery is answered with the slices of up to this many bytes.
 inline constexpr std::size_t kMaxFetchBytes = 128 * kBulkSliceBytes;
-inline constexpr std::size_t kSeedChunkBytes = 1024;
-inline constexpr std::size_t kMaxSeedBytes = std::size_t{512} << 20;
+inline constexpr std::size_t kCheckpointChunkBytes = 1024;
+inline constexpr std::size_t kMaxInitialCheckpointBytes = std::size_t{512} << 20;
 
 // From a primary: a slice of its log, which may be empty, and the heartbeat.
 struct StreamMessage {
@@ -43,10 +43,12 @@ struct StreamMessage {
   // Added to the receiver's adaptive timeout: the round trip, of which a takeover needs several, or
   // the failure timeout while a bulk transfer may delay the next message.
   std::uint16_t extra_timeout_ms = 0;
+  // If not 0, the receiver is the assigned successor while its worker's load is below this.
+  std::uint16_t successor_load_permille = 0;
 
   TICKWIRE_FIELDS(term, sequence, offset, sent_offset, slice, hints, last_tick, replicated_tick,
                   saved_tick, trim_tick, match_time, schedule_version, requests_takeover,
-                  extra_timeout_ms)
+                  extra_timeout_ms, successor_load_permille)
 };
 
 struct StandbyHealth {
@@ -86,27 +88,27 @@ struct AckMessage {
                   durable_tick, health)
 };
 
-struct SeedChunkMessage {
+struct CheckpointChunkMessage {
   LogPosition position;
-  std::size_t seed_bytes = 0;
+  std::size_t checkpoint_bytes = 0;
   std::size_t index = 0;
   ByteSpan data;
 
-  TICKWIRE_FIELDS(position, seed_bytes, index, data)
+  TICKWIRE_FIELDS(position, checkpoint_bytes, index, data)
 };
 
-struct SeedAckMessage {
+struct CheckpointAckMessage {
   std::size_t index = 0;
 
   TICKWIRE_FIELDS(index)
 };
 
 // The heartbeat of a seeder that has no chunk to send.
-struct SeedQuery {};
+struct LearnerQuery {};
 
-// From a learner: the answer to a SeedQuery, also sent when `phase` changes.
-struct SeedStatus {
-  enum class Phase : std::uint8_t { kLoadingGame, kAwaitingSeed, kSeeded };
+// From a learner: the answer to a LearnerQuery, also sent when `phase` changes.
+struct LearnerStatus {
+  enum class Phase : std::uint8_t { kLoadingGame, kAwaitingCheckpoint, kSeeded };
 
   Phase phase = Phase::kLoadingGame;
   bool is_draining = false;
@@ -121,8 +123,9 @@ struct TakeoverBid {
 
   Decision decision = Decision::kUndecided;
   StandbyRank rank;
+  bool is_assigned = false;  // See StreamMessage::successor_load_permille.
 
-  TICKWIRE_FIELDS(decision, rank)
+  TICKWIRE_FIELDS(decision, rank, is_assigned)
 };
 
 // From a standby that has lost the primary, to the other standby.
@@ -171,9 +174,9 @@ struct CreationNotice {
   TICKWIRE_FIELDS(config)
 };
 
-using MessageBody =
-    std::variant<StreamMessage, AckMessage, SeedChunkMessage, SeedAckMessage, TakeoverQuery,
-                 TakeoverReply, ConfigNotice, StallNotice, SeedQuery, SeedStatus, CreationNotice>;
+using MessageBody = std::variant<StreamMessage, AckMessage, CheckpointChunkMessage,
+                                 CheckpointAckMessage, TakeoverQuery, TakeoverReply, ConfigNotice,
+                                 StallNotice, LearnerQuery, LearnerStatus, CreationNotice>;
 
 struct ReplicaMessage {
   ReplicaId sender = 0;

@@ -101,7 +101,7 @@ MovePlan plan_move(const MoveInput& input) {
     plan.allows_takeover =
         reason == HandoverReason::kClientsUnreachable || reason == HandoverReason::kSlowMachine;
     const std::tuple rank(is_alternative, get_probing_percent(standby) <= kMajorityPercent,
-                          health.is_draining, standby.lacks_history, health.rank.is_slow,
+                          health.is_draining, standby.lacks_history, health.rank.is_degraded(),
                           health.is_missing_clients,
                           health.rank.load_permille + standby.random_bits % kLoadSpreadPermille);
     if (standby.is_responsive && (plan.successor_id == 0 || rank < lowest_rank)) {

@@ -56,7 +56,7 @@ bool should_defer_takeover(const ReplicaState& state, const PrimaryMonitor& prim
          is_awaiting_clients(state, {&state.config.primary, 1}, silence_start, timeout, now);
 }
 
-bool should_defer_replacement(const ReplicaState& state, const FollowerSet& followers,
+bool should_defer_replacement(const ReplicaState& state, const StreamSet& streams,
                               std::span<const ReplicaEndpoint> new_standbys, TimePoint now) {
   const std::vector<ReplicaEndpoint>& standbys = state.config.standbys;
   if (standbys.empty() || has_other_zone(state, new_standbys)) {
@@ -65,13 +65,13 @@ bool should_defer_replacement(const ReplicaState& state, const FollowerSet& foll
   TimePoint silence_start = TimePoint::min();
   bool are_all_taking_over = true;
   for (const ReplicaEndpoint& standby : standbys) {
-    const Follower& follower = *followers.find(standby.id);
+    const ReplicationStream& stream = *streams.find(standby.id);
     // A takeover needs every listed standby.
-    if (!follower.is_silent()) {
+    if (!stream.is_silent()) {
       return false;
     }
-    silence_start = std::max(silence_start, follower.get_silence_start());
-    are_all_taking_over &= follower.get_takeover_query_time() > follower.get_silence_start();
+    silence_start = std::max(silence_start, stream.get_silence_start());
+    are_all_taking_over &= stream.get_takeover_query_time() > stream.get_silence_start();
   }
   // A primary whose output is lost still receives its clients, and the queries of its standbys.
   const bool is_link_one_way = are_all_taking_over && has_other_zone(state, standbys);

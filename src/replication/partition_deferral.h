@@ -4,7 +4,7 @@
 
 #include <span>
 
-#include "replication/follower_set.h"
+#include "replication/stream_set.h"
 
 namespace tickwire::replication {
 
@@ -14,7 +14,7 @@ namespace tickwire::replication {
                                          TimePoint now);
 
 // True if this primary must not yet replace all its listed standbys with `new_standbys`.
-[[nodiscard]] bool should_defer_replacement(const ReplicaState& state, const FollowerSet& followers,
+[[nodiscard]] bool should_defer_replacement(const ReplicaState& state, const StreamSet& streams,
                                             std::span<const ReplicaEndpoint> new_standbys,
                                             TimePoint now);
 

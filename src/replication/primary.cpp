@@ -8,17 +8,17 @@
 
 namespace tickwire::replication {
 
-Primary::Primary(ReplicaState& state, FollowerSet& followers, const MatchConfig& previous,
+Primary::Primary(ReplicaState& state, StreamSet& streams, const MatchConfig& previous,
                  TimePoint now)
     : state_(state),
-      followers_(followers),
-      reconfiguration_(state, followers),
-      handover_(state, followers),
+      streams_(streams),
+      reconfiguration_(state, streams),
+      handover_(state, streams),
       witnesses_(state),
       update_time_(now) {
   state_.log.drop_incomplete_frames();
   state_.requests_takeover = false;
-  followers_.apply_config(now);
+  streams_.apply_config(now);
   record_member_changes(previous, now);
 }
 
@@ -32,21 +32,20 @@ void Primary::handle_config(const MatchConfig& previous, TimePoint now) {
       }
       state_.host.report_event(ReplicaEventKind::kStandbyRemoved,
                                fmt::format("the standby on node {} {}", standby.worker.node,
-                                           followers_.find(standby.id)->describe_condition()));
+                                           streams_.find(standby.id)->describe_condition()));
     }
   }
   // A removed standby discards itself when it learns of this revision, so it is never listed again.
-  followers_.remove_learners(
-      [&](const Follower& follower) { return previous.has_member(follower.get_id()); }, now);
-  followers_.apply_config(now);
+  streams_.remove_learners(
+      [&](const ReplicationStream& stream) { return previous.has_member(stream.get_id()); }, now);
+  streams_.apply_config(now);
   record_member_changes(previous, now);
 }
 
 void Primary::record_member_changes(const MatchConfig& previous, TimePoint now) {
-  for (Follower& follower : followers_) {
-    if (followers_.is_listed(follower) && previous.term != 0 &&
-        !previous.has_member(follower.get_id())) {
-      follower.set_listing_time(now);
+  for (ReplicationStream& stream : streams_) {
+    if (streams_.is_listed(stream) && previous.term != 0 && !previous.has_member(stream.get_id())) {
+      stream.set_listing_time(now);
     }
   }
   for (const VoterEndpoint& voter : previous.list_voters()) {
@@ -59,7 +58,7 @@ void Primary::record_member_changes(const MatchConfig& previous, TimePoint now) 
 
 void Primary::update(TimePoint now) {
   update_time_ = now;
-  advance_watermarks(state_, followers_, reconfiguration_.get_next_standbys(), now);
+  advance_watermarks(state_, streams_, reconfiguration_.get_next_standbys(), now);
   propose_finish_if_due(now);
   if (state_.requires_all_standbys()) {
     detect_stragglers(now);
@@ -69,7 +68,7 @@ void Primary::update(TimePoint now) {
   }
   handover_.update(now);
   // A new revision would restart a takeover.
-  if (!handover_.is_active() && !has_sealed_follower() && !state_.is_end_saved()) {
+  if (!handover_.is_active() && !has_sealed_standby() && !state_.is_end_saved()) {
     witnesses_.repair_witnesses(now);
   }
   state_.channel.get_monitor().send_periodic_messages(
@@ -80,19 +79,18 @@ void Primary::update(TimePoint now) {
       (state_.log.get_last_position().is_final && state_.saved_tick < state_.log.get_last_tick() &&
        !has_following_standby());
 
-  if (std::ranges::any_of(followers_, [&](const Follower& follower) {
-        return !followers_.is_listed(follower) || followers_.lacks_history(follower);
+  if (std::ranges::any_of(streams_, [&](const ReplicationStream& stream) {
+        return !streams_.is_listed(stream) || streams_.lacks_history(stream);
       })) {
     announce_transfer(now + state_.options.failure_timeout, now);
   }
 
   const bool is_unreplicated = state_.replicated_tick < state_.log.get_last_tick();
-  for (Follower& follower : followers_) {
-    const bool is_behind = follower.get_progress().acknowledged_tick < state_.log.get_last_tick();
-    follower.set_probes_reduced(is_stepping_down());
-    follower.update(
-        (is_unreplicated && is_behind && !follower.is_lost()) || handover_.is_awaiting(follower),
-        now);
+  for (ReplicationStream& stream : streams_) {
+    const bool is_behind = stream.get_progress().acknowledged_tick < state_.log.get_last_tick();
+    stream.set_probes_reduced(is_stepping_down());
+    stream.update(
+        (is_unreplicated && is_behind && !stream.is_lost()) || handover_.is_awaiting(stream), now);
   }
   check_for_successor(now);
   report_protection();
@@ -102,23 +100,23 @@ void Primary::announce_transfer(TimePoint end_time, TimePoint now) {
   if (std::exchange(state_.transfer_end_time, std::max(state_.transfer_end_time, end_time)) > now) {
     return;
   }
-  for (Follower& follower : followers_) {
-    if (followers_.is_listed(follower)) {
-      follower.send_probe(now);
+  for (ReplicationStream& stream : streams_) {
+    if (streams_.is_listed(stream)) {
+      stream.send_probe(now);
     }
   }
 }
 
 void Primary::detect_stragglers(TimePoint now) {
   Tick leading_tick = 0;
-  for (const Follower& follower : followers_) {
-    if (followers_.is_listed(follower)) {
-      leading_tick = std::max(leading_tick, follower.get_progress().acknowledged_tick);
+  for (const ReplicationStream& stream : streams_) {
+    if (streams_.is_listed(stream)) {
+      leading_tick = std::max(leading_tick, stream.get_progress().acknowledged_tick);
     }
   }
-  for (Follower& follower : followers_) {
-    if (followers_.is_listed(follower)) {
-      follower.detect_straggling(leading_tick, now);
+  for (ReplicationStream& stream : streams_) {
+    if (streams_.is_listed(stream)) {
+      stream.detect_straggling(leading_tick, now);
     }
   }
 }
@@ -132,32 +130,28 @@ bool Primary::can_append_frame() const {
   const LogPosition last = state_.log.get_last_position();
   return state_.simulated_tick == last.tick && !last.is_final && !state_.is_diverged &&
          !abort_request_ && !handover_.is_active() && !is_replication_window_full(state_) &&
-         !is_fenced_by_seal() && !are_all_followers_unreachable();
+         !is_fenced_by_seal() && !are_all_receivers_unreachable();
 }
 
 bool Primary::has_following_standby() const {
-  return std::ranges::any_of(followers_, [&](const Follower& follower) {
-    return followers_.is_listed(follower) && !follower.is_lost() &&
-           !follower.get_progress().seal_time;
+  return std::ranges::any_of(streams_, [&](const ReplicationStream& stream) {
+    return streams_.is_listed(stream) && !stream.is_lost() && !stream.get_progress().seal_time;
   });
 }
 
 // Its ticks cannot be released in this term.
-bool Primary::is_fenced_by_seal() const {
-  return has_sealed_follower() && !has_following_standby();
-}
+bool Primary::is_fenced_by_seal() const { return has_sealed_standby() && !has_following_standby(); }
 
-bool Primary::has_sealed_follower() const {
-  return std::ranges::any_of(followers_, [](const Follower& follower) {
-    return follower.get_progress().seal_time.has_value();
+bool Primary::has_sealed_standby() const {
+  return std::ranges::any_of(streams_, [](const ReplicationStream& stream) {
+    return stream.get_progress().seal_time.has_value();
   });
 }
 
 // Its ticks could not be released, and a successor would run them again.
-bool Primary::are_all_followers_unreachable() const {
-  return followers_.size() > 0 && std::ranges::all_of(followers_, [](const Follower& follower) {
-           return follower.get_liveness() != PeerLiveness::kResponsive ||
-                  !follower.has_log_position();
+bool Primary::are_all_receivers_unreachable() const {
+  return streams_.size() > 0 && std::ranges::all_of(streams_, [](const ReplicationStream& stream) {
+           return stream.get_liveness() != PeerLiveness::kResponsive || !stream.has_log_position();
          });
 }
 
@@ -165,11 +159,11 @@ void Primary::append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, Tim
   check(can_append_frame(), "append_frame requires can_append_frame");
   state_.log.append_frame(frame, flags);
   ++state_.simulated_tick;
-  for (Follower& follower : followers_) {
-    follower.send_new_slices(hints, now);
+  for (ReplicationStream& stream : streams_) {
+    stream.send_new_slices(hints, now);
     if ((state_.config.standbys.size() == 1 || state_.requires_all_standbys()) &&
-        followers_.is_listed(follower)) {
-      follower.schedule_early_repeat(now);
+        streams_.is_listed(stream)) {
+      stream.schedule_early_repeat(now);
     }
   }
 }
@@ -181,12 +175,12 @@ void Primary::request_abort(AbortRequest request) {
 }
 
 void Primary::propose_finish_if_due(TimePoint now) {
-  const auto may_succeed = [&](const Follower& follower) {
-    const StandbyHealth& health = follower.get_progress().health;
-    return followers_.is_listed(follower) && !follower.is_terminated() && !health.is_diverged &&
+  const auto may_succeed = [&](const ReplicationStream& stream) {
+    const StandbyHealth& health = stream.get_progress().health;
+    return streams_.is_listed(stream) && !stream.is_terminated() && !health.is_diverged &&
            health.diverged_tick == 0;
   };
-  if (state_.is_diverged && std::ranges::none_of(followers_, may_succeed)) {
+  if (state_.is_diverged && std::ranges::none_of(streams_, may_succeed)) {
     request_abort({AbortCause::kDivergence, "no replica can reproduce the match's frames"});
   }
   if (state_.channel.get_proposal() != nullptr) {
@@ -208,9 +202,9 @@ void Primary::check_for_successor(TimePoint now) {
 
 std::vector<ReplicaEndpoint> Primary::list_ready_standbys() const {
   std::vector<ReplicaEndpoint> standbys;
-  for (const Follower& follower : followers_) {
-    if (followers_.is_listed(follower) && follower.can_lead()) {
-      standbys.push_back(follower.get_endpoint());
+  for (const ReplicationStream& stream : streams_) {
+    if (streams_.is_listed(stream) && stream.can_lead()) {
+      standbys.push_back(stream.get_endpoint());
     }
   }
   return standbys;
@@ -220,9 +214,9 @@ int Primary::count_live_voters() const {
   const VoterMonitor& monitor = state_.channel.get_monitor();
   int count = 1;
   for (const VoterMonitor::Peer& peer : monitor.get_peers()) {
-    const Follower* const follower = followers_.find(peer.endpoint.id);
-    const PeerLiveness liveness = follower != nullptr
-                                      ? follower->get_liveness()
+    const ReplicationStream* const stream = streams_.find(peer.endpoint.id);
+    const PeerLiveness liveness = stream != nullptr
+                                      ? stream->get_liveness()
                                       : monitor.get_liveness(peer.endpoint.id, update_time_);
     count += liveness < PeerLiveness::kSilent ? 1 : 0;
   }
@@ -230,14 +224,14 @@ int Primary::count_live_voters() const {
 }
 
 bool Primary::has_promotable_standby() const {
-  return std::ranges::any_of(followers_, [&](const Follower& follower) {
-    return followers_.is_listed(follower) && follower.is_promotable();
+  return std::ranges::any_of(streams_, [&](const ReplicationStream& stream) {
+    return streams_.is_listed(stream) && stream.is_promotable();
   });
 }
 
 bool Primary::has_ready_standby() const {
-  return std::ranges::any_of(followers_, [&](const Follower& follower) {
-    return followers_.is_listed(follower) && follower.can_lead();
+  return std::ranges::any_of(streams_, [&](const ReplicationStream& stream) {
+    return streams_.is_listed(stream) && stream.can_lead();
   });
 }
 
@@ -247,25 +241,25 @@ bool Primary::has_durable_standby(EventSequence first_event) const {
   const Tick last_saved_event_tick =
       std::min(std::max(state_.saved_tick, state_.config.min_tick), state_.get_last_event_tick());
   return state_.config.standby_count == 0 ||
-         get_twice_durable_tick(state_, followers_, first_event, /*counts_lost_standbys=*/false) >=
+         get_twice_durable_tick(state_, streams_, first_event, /*counts_lost_standbys=*/false) >=
              std::max<Tick>(last_saved_event_tick, 1);
 }
 
 Tick Primary::get_diverged_tick() const {
   Tick tick = 0;
-  for (const Follower& follower : followers_) {
-    tick = std::max(tick, follower.get_progress().health.diverged_tick);
+  for (const ReplicationStream& stream : streams_) {
+    tick = std::max(tick, stream.get_progress().health.diverged_tick);
   }
   return tick;
 }
 
 void Primary::report_protection() {
-  const auto is_complete = [&](const Follower& follower) {
-    return followers_.is_listed(follower) && !followers_.lacks_history(follower) &&
-           follower.get_progress().health.first_event >= state_.first_event;
+  const auto is_complete = [&](const ReplicationStream& stream) {
+    return streams_.is_listed(stream) && !streams_.lacks_history(stream) &&
+           stream.get_progress().health.first_event >= state_.first_event;
   };
   if (is_completion_unreported_ &&
-      std::ranges::count_if(followers_, is_complete) == state_.config.standby_count) {
+      std::ranges::count_if(streams_, is_complete) == state_.config.standby_count) {
     is_completion_unreported_ = false;
     state_.host.report_event(ReplicaEventKind::kStandbySetComplete, {});
   }

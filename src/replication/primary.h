@@ -9,9 +9,9 @@ namespace tickwire::replication {
 
 class Primary {
  public:
-  // Starts to lead in the term of `state.config`, which follows `previous`. `state` and `followers`
+  // Starts to lead in the term of `state.config`, which follows `previous`. `state` and `streams`
   // must outlive the role.
-  Primary(ReplicaState& state, FollowerSet& followers, const MatchConfig& previous, TimePoint now);
+  Primary(ReplicaState& state, StreamSet& streams, const MatchConfig& previous, TimePoint now);
 
   // Continues under `state.config`, which names this primary again and follows `previous`.
   void handle_config(const MatchConfig& previous, TimePoint now);
@@ -23,6 +23,7 @@ class Primary {
   [[nodiscard]] bool can_append_frame() const;
   void append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, TimePoint now);
   void request_abort(AbortRequest request);
+  Reconfiguration& get_reconfiguration() { return reconfiguration_; }
   Handover& get_handover() { return handover_; }
   [[nodiscard]] bool has_ready_standby() const;
   [[nodiscard]] std::vector<ReplicaEndpoint> list_ready_standbys() const;
@@ -32,8 +33,8 @@ class Primary {
     return is_fenced_by_seal() && reconfiguration_.is_stepping_down();
   }
   [[nodiscard]] Tick get_acknowledged_tick(ReplicaId standby_id) const {
-    const Follower* const follower = followers_.find(standby_id);
-    return follower == nullptr ? 0 : follower->get_progress().acknowledged_tick;
+    const ReplicationStream* const stream = streams_.find(standby_id);
+    return stream == nullptr ? 0 : stream->get_progress().acknowledged_tick;
   }
   // Makes `update` report kStandbySetComplete once no standby is missing or lacks its history.
   void record_standby_change() { is_completion_unreported_ = true; }
@@ -44,8 +45,8 @@ class Primary {
   [[nodiscard]] bool has_promotable_standby() const;
   [[nodiscard]] bool has_following_standby() const;
   [[nodiscard]] bool is_fenced_by_seal() const;
-  [[nodiscard]] bool are_all_followers_unreachable() const;
-  [[nodiscard]] bool has_sealed_follower() const;
+  [[nodiscard]] bool are_all_receivers_unreachable() const;
+  [[nodiscard]] bool has_sealed_standby() const;
   void record_member_changes(const MatchConfig& previous, TimePoint now);
   void detect_stragglers(TimePoint now);
   void propose_finish_if_due(TimePoint now);
@@ -53,7 +54,7 @@ class Primary {
   void report_protection();
 
   ReplicaState& state_;
-  FollowerSet& followers_;
+  StreamSet& streams_;
   Reconfiguration reconfiguration_;
   Handover handover_;
   WitnessSelector witnesses_;

@@ -3,19 +3,20 @@
 
 #include <span>
 
-#include "replication/follower_set.h"
 #include "replication/stagger.h"
+#include "replication/stream_set.h"
 
 namespace tickwire::replication {
 
 class Reconfiguration {
  public:
-  Reconfiguration(ReplicaState& state, FollowerSet& followers)
-      : state_(state), followers_(followers) {}
+  Reconfiguration(ReplicaState& state, StreamSet& streams) : state_(state), streams_(streams) {}
 
   // Searches for learners, removes unusable ones, and proposes a better set of standbys if one
   // exists and no proposal is pending.
   void update(TimePoint now);
+  // See Replica::search_lighter_worker.
+  bool search_lighter_worker(double max_load, TimePoint now);
 
   // The standbys of the pending proposal, or of the one that waits for one of them to catch up.
   [[nodiscard]] std::span<const ReplicaEndpoint> get_next_standbys() const;
@@ -28,12 +29,12 @@ class Reconfiguration {
   void update_learners(TimePoint now);
   [[nodiscard]] std::vector<ReplicaEndpoint> select_standbys(TimePoint now) const;
   [[nodiscard]] bool are_all_standbys_lost() const;
-  [[nodiscard]] bool is_usable_learner(const Follower& learner) const;
-  [[nodiscard]] bool is_ready_learner(const Follower& follower, TimePoint now) const;
+  [[nodiscard]] bool is_usable_learner(const ReplicationStream& learner) const;
+  [[nodiscard]] bool is_ready_learner(const ReplicationStream& stream, TimePoint now) const;
   [[nodiscard]] bool has_holder(std::span<const ReplicaEndpoint> standbys, Tick tick,
                                 TimePoint now) const;
   [[nodiscard]] TimePoint get_first_seal_time() const;
-  [[nodiscard]] bool is_running(const Follower& follower, TimePoint now) const;
+  [[nodiscard]] bool is_running(const ReplicationStream& stream, TimePoint now) const;
   // Returns a sealed standby to which this primary is yielding, or nullptr.
   [[nodiscard]] const ReplicaEndpoint* find_awaited_candidate(TimePoint now) const;
   [[nodiscard]] bool should_yield_to_candidate(TimePoint now) const;
@@ -42,7 +43,7 @@ class Reconfiguration {
   [[nodiscard]] bool is_steady() const;
 
   ReplicaState& state_;
-  FollowerSet& followers_;
+  StreamSet& streams_;
   std::vector<ReplicaEndpoint> intended_standbys_;
   Tick reelection_tick_ = 0;  // The log's last tick at the previous re-election.
   TimePoint zone_search_time_ = kNever;

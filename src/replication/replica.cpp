@@ -61,13 +61,13 @@ void Replica::finish_game_load(Status status, TimePoint now) {
   implementation_->update(now);
 }
 
-void Replica::provide_seed(ReplicaId learner_id, Bytes seed, TimePoint now) {
-  implementation_->provide_seed(learner_id, std::move(seed));
+void Replica::provide_initial_checkpoint(ReplicaId learner_id, Bytes checkpoint, TimePoint now) {
+  implementation_->provide_initial_checkpoint(learner_id, std::move(checkpoint));
   implementation_->update(now);
 }
 
-void Replica::finish_seed_load(Status status, TimePoint now) {
-  implementation_->finish_seed_load(std::move(status), now);
+void Replica::finish_checkpoint_load(Status status, TimePoint now) {
+  implementation_->finish_checkpoint_load(std::move(status), now);
   implementation_->update(now);
 }
 
@@ -165,6 +165,12 @@ void Replica::set_game_failed(std::string_view detail, TimePoint now) {
                                      /*reports_event=*/false);
 }
 
+void Replica::clear_game_failure(TimePoint now) {
+  ReplicaState& state = implementation_->get_state();
+  state.has_load_failed = state.is_diverged = false;
+  implementation_->report_and_update(now);
+}
+
 void Replica::request_full_state(std::string_view detail, TimePoint now) {
   implementation_->record_divergence(detail, /*awaits_full_state=*/true, now);
 }
@@ -199,9 +205,27 @@ void Replica::set_missing_clients(bool is_missing) {
 
 void Replica::set_rank(StandbyRank rank) { implementation_->get_state().rank = rank; }
 
+void Replica::assign_successor(SuccessorAssignment assignment) {
+  implementation_->get_state().successor = assignment;
+}
+
 Tick Replica::get_acknowledged_tick(ReplicaId standby_id) const {
   const Primary* const primary = implementation_->get_primary();
   return primary == nullptr ? 0 : primary->get_acknowledged_tick(standby_id);
+}
+
+Tick Replica::get_common_tick() const {
+  const ReplicaState& state = implementation_->get_state();
+  Tick tick = get_last_tick();
+  for (const MatchConfig* const config : {&state.config, state.channel.get_proposal()}) {
+    if (config != nullptr) {
+      for (const ReplicaEndpoint& standby : config->standbys) {
+        tick =
+            standby.id == state.get_id() ? tick : std::min(tick, get_acknowledged_tick(standby.id));
+      }
+    }
+  }
+  return tick;
 }
 
 void Replica::set_draining(bool is_draining, TimePoint now) {
@@ -215,6 +239,11 @@ void Replica::request_handover(const HandoverRequest& request, TimePoint now) {
     primary->get_handover().set_request(request);
     implementation_->update(now);
   }
+}
+
+bool Replica::search_lighter_worker(double max_load, TimePoint now) {
+  Primary* const primary = implementation_->get_primary();
+  return primary != nullptr && primary->get_reconfiguration().search_lighter_worker(max_load, now);
 }
 
 std::vector<Successor> Replica::list_successors(TimePoint now) const {

@@ -20,7 +20,7 @@ class FrameLog;
 }  // namespace replication
 
 enum class ReplicaRole : std::uint8_t {
-  kEmpty,     // Loads the game, and waits for its seed.
+  kEmpty,     // Loads the game, and waits for its initial checkpoint.
   kCreating,  // Loads the game, finds the first standbys and witnesses, and registers the match.
   kStandby,   // Seeded, whether or not it is listed yet. A primary becomes one by a handover.
   kPrimary,
@@ -48,7 +48,7 @@ struct Successor {
   StandbyRank rank;  // What it last passed to Replica::set_rank.
 };
 
-// Frames, hints and seeds are opaque bytes. Performs no I/O and reads no clock;
+// Frames, hints and initial checkpoints are opaque bytes. Performs no I/O and reads no clock;
 // `now` must not decrease between calls. Not thread-safe. It may be destroyed while callbacks are
 // outstanding, but not from inside one of its calls.
 //
@@ -77,15 +77,15 @@ class Replica {
   // In kCreating. If the load does not end soon, the standbys are placed and load meanwhile. So a
   // level that fails at once costs one attempt, and a slow one costs one load time.
   void record_game_load_start(TimePoint now);
-  // Reports that the host has an instance of the game, which in kCreating is at tick 0. A seed
-  // waits for that, unless the match has no other standby. After an error the replica ends in
-  // kDiscarded; one that has its seed needs `set_game_failed` as well.
+  // Reports that the host has an instance of the game, which in kCreating is at tick 0. An initial
+  // checkpoint waits for that, unless the match has no other standby. After an error the replica
+  // ends in kDiscarded; one that has its initial checkpoint needs `set_game_failed` as well.
   void finish_game_load(Status status, TimePoint now);
-  // Answers ReplicaHost::create_seed.
-  void provide_seed(ReplicaId learner_id, Bytes seed, TimePoint now);
-  // Answers ReplicaHost::load_seed, and requires kEmpty. On success the simulated tick is that of
-  // the seed; on failure the replica is discarded.
-  void finish_seed_load(Status status, TimePoint now);
+  // Answers ReplicaHost::create_initial_checkpoint.
+  void provide_initial_checkpoint(ReplicaId learner_id, Bytes checkpoint, TimePoint now);
+  // Answers ReplicaHost::load_initial_checkpoint, and requires kEmpty. On success the simulated
+  // tick is that of the initial checkpoint; on failure the replica is discarded.
+  void finish_checkpoint_load(Status status, TimePoint now);
 
   // Returns false, and changes nothing, if `message` is malformed. `sender` is the worker that sent
   // it, of which only `id` and `peer_address` are read, to address a reply.
@@ -123,7 +123,7 @@ class Replica {
   [[nodiscard]] const replication::FrameLog& get_log() const;
   // Reports that the frames up to `tick` were simulated with matching hashes.
   void set_simulated_tick(Tick tick, TimePoint now);
-  // Reports that the seed and the frames up to `tick` are fsynced.
+  // Reports that the initial checkpoint and the frames up to `tick` are fsynced.
   void set_durable_tick(Tick tick, TimePoint now);
   // Reports that a frame could not be reproduced. The host stops simulating and reading frames; the
   // replica is replaced and never runs a tick.
@@ -131,10 +131,12 @@ class Replica {
   // The same for a game that failed to load, which the host has reported already. The host goes
   // on reading frames.
   void set_game_failed(std::string_view detail, TimePoint now);
+  // Undoes `set_game_failed` after a later load has succeeded. Requires no other divergence.
+  void clear_game_failure(TimePoint now);
   // As `set_diverged` on a standby, but it keeps its frames and asks the primary for one with the
   // full state. It can lead again after a `set_simulated_tick` with a later tick.
   void request_full_state(std::string_view detail, TimePoint now);
-  // Returns the latest tick at which a follower of this primary has called `request_full_state`, or
+  // Returns the latest tick at which a receiver of this primary has called `request_full_state`, or
   // 0 if none is waiting.
   [[nodiscard]] Tick get_diverged_tick() const;
   // Reports, on a primary, that the last frame should have had the full state, but that this is too
@@ -150,8 +152,8 @@ class Replica {
   // Such games, as in an engine, tend to restore slowly, so a needless takeover is costly.
   void set_needs_restore(bool needs_restore);
   // Reports the event from which the host's journal has all, which is above 1 until it has fetched
-  // those before its seed. Meanwhile a replica that has more is preferred as primary, and this one
-  // displaces no standby.
+  // those before its initial checkpoint. Meanwhile a replica that has more is preferred as primary,
+  // and this one displaces no standby.
   void set_first_event(EventSequence first_event, TimePoint now);
 
   // Reports, on a standby, the share of the match's clients that probe it. See attribute_outcome.
@@ -162,12 +164,17 @@ class Replica {
   // Reports the rank of this worker. A handover prefers the standby with the lower rank, and a
   // loaded primary delays the replacement of a standby.
   void set_rank(StandbyRank rank);
+  // Has this primary tell its standbys which of them should take over. It affects only liveness.
+  void assign_successor(SuccessorAssignment assignment);
   // Moves this replica's duties elsewhere, for a drain or a full disk: a primary hands over, and a
   // standby is replaced. Ends in kDiscarded, unless the match has no other standby and no other
   // worker takes one. Passing false withdraws the request.
   void set_draining(bool is_draining, TimePoint now);
   // Has an eligible primary exchange roles with one standby. Does nothing in another role.
   void request_handover(const HandoverRequest& request, TimePoint now);
+  // Replaces a standby by one on a worker with at most `max_load`, if a search finds one. Returns
+  // false without a search unless this is a primary with all its standbys.
+  bool search_lighter_worker(double max_load, TimePoint now);
   // Empty unless this is the primary.
   [[nodiscard]] std::vector<Successor> list_successors(TimePoint now) const;
   // Stops ticking and proposes to abort the match. Ends in kFinished, unless another replica
@@ -200,9 +207,12 @@ class Replica {
   [[nodiscard]] TimePoint get_release_time() const;
   // The last tick that a standby has acknowledged to this primary in its term, or 0.
   [[nodiscard]] Tick get_acknowledged_tick(ReplicaId standby_id) const;
+  // On a primary: the last tick that every listed and every proposed standby has acknowledged.
+  [[nodiscard]] Tick get_common_tick() const;
 
   [[nodiscard]] ReplicaRole get_role() const;
-  // True while this replica or one of its learners loads the game, or a learner receives its seed.
+  // True while this replica or one of its learners loads the game, or a learner receives its
+  // initial checkpoint.
   [[nodiscard]] bool is_loading_game() const;
   // True while it waits for the outcome of ReplicaHost::register_match.
   [[nodiscard]] bool is_registering() const;

@@ -46,6 +46,13 @@ struct StandbyRequest {
   bool allows_cordoned_workers = true;
   // The search fails unless a worker has room whose zone would spread the retained ones better.
   bool requires_better_zone = false;
+  // If set, the search fails unless a worker has at most this load at the full snapshot rate. That
+  // worker is in `replaced_zone`, or in a zone without a retained worker.
+  std::optional<double> max_load{};
+  std::string replaced_zone{};
+
+  // True if the match has all its standbys, and only looks for a better one.
+  [[nodiscard]] bool is_optional() const { return requires_better_zone || max_load; }
 };
 
 struct WitnessRequest {
@@ -100,13 +107,16 @@ class ReplicaHost {
   // that error. A standby whose creator has fallen silent repeats the call with the same record.
   virtual void register_match(const MatchRecord& record, RegistrationCallback callback) = 0;
 
-  // Returns true if `create_seed` is possible now. Otherwise the host calls the replica when it is.
-  virtual bool request_seed_state() { return true; }
-  // Captures a checkpoint at the simulated tick now, and passes it to Replica::provide_seed later.
-  virtual void create_seed(ReplicaId learner_id) = 0;
-  // Restores and journals the seed of `tick`, and then calls Replica::finish_seed_load. Called at
-  // most once. The game may still be loading: see Replica::set_game_outdated.
-  virtual void load_seed(Bytes seed, Tick tick) = 0;
+  // Returns true if `create_initial_checkpoint` is possible now. Otherwise the host calls the
+  // replica when it is.
+  virtual bool request_checkpoint_state() { return true; }
+  // Captures a checkpoint at the simulated tick now, and passes it to
+  // Replica::provide_initial_checkpoint later.
+  virtual void create_initial_checkpoint(ReplicaId learner_id) = 0;
+  // Restores and journals the initial checkpoint of `tick`, and then calls
+  // Replica::finish_checkpoint_load. Called at most once. The game may still be loading: see
+  // Replica::set_game_outdated.
+  virtual void load_initial_checkpoint(Bytes checkpoint, Tick tick) = 0;
 
   // Delivers the hints that the primary passed to `append_frame` with the frame of `tick`, which
   // this standby has not simulated yet. Hints are not retransmitted, and never arrive out of order.
@@ -129,8 +139,6 @@ class ReplicaHost {
   virtual bool has_slow_probes() { return false; }
   // When the worker last received a valid datagram of a session of any match.
   virtual TimePoint get_client_receive_time() { return TimePoint::max(); }
-  // The interval at which all matches of the cluster can afford to search for an unused zone.
-  virtual Duration get_zone_search_interval() { return Duration::max(); }
   virtual Connectivity get_connectivity() { return {}; }
 
   virtual void report_event(ReplicaEventKind kind, std::string_view detail) = 0;

@@ -105,6 +105,12 @@ void ReplicaState::register_match(const MatchConfig& first_config) {
   });
 }
 
+TakeoverBid ReplicaState::make_bid(TakeoverBid::Decision decision) const {
+  const StandbyRank current_rank = host.get_takeover_rank();
+  return {decision, current_rank,
+          /*is_assigned=*/current_rank.load_permille < successor.get_load_permille(get_id())};
+}
+
 void ReplicaState::seal(Term term) {
   if (term > sealed_term) {
     sealed_term = term;

@@ -44,6 +44,7 @@ class ReplicaState {
   // Drops the frames that neither the host nor, by `trim_tick`, another replica needs.
   void trim_log();
 
+  [[nodiscard]] TakeoverBid make_bid(TakeoverBid::Decision decision) const;
   [[nodiscard]] ReplicaId get_id() const { return options.endpoint.id; }
   [[nodiscard]] bool is_sealed() const { return revision != 0 && sealed_term >= config.term; }
   // If frames suffice as heartbeats, one replaces a late frame before PrimaryMonitor counts it as
@@ -59,9 +60,9 @@ class ReplicaState {
     return log.get_last_position().is_final && saved_tick == log.get_last_tick();
   }
   [[nodiscard]] bool is_registering() const { return revision == 0 && self_ != nullptr; }
-  // The newest tick whose fsync something waits for. The seed holds events too.
+  // The newest tick whose fsync something waits for. The initial checkpoint holds events too.
   [[nodiscard]] Tick get_last_event_tick() const {
-    return std::max(log.get_last_event_tick(), seed_tick);
+    return std::max(log.get_last_event_tick(), initial_tick);
   }
   // The ticks in `duration`.
   [[nodiscard]] Tick count_ticks(Duration duration) const {
@@ -91,14 +92,14 @@ class ReplicaState {
   Tick durable_tick = 0;
   Tick replicated_tick = 0;
   TimePoint release_time;                         // When replicated_tick last advanced.
-  TimePoint stream_loss_time = TimePoint::min();  // When a follower last skipped an answer.
+  TimePoint stream_loss_time = TimePoint::min();  // When a receiver last skipped an answer.
   Tick saved_tick = 0;
   Tick trim_tick = 0;
-  Tick seed_tick = 0;
-  TimePoint seed_sync_deadline = TimePoint::min();  // Until then, a pending fsync is not lag.
-  Tick unrecoverable_tick = 0;                      // See Replica::refuse_full_state.
-  EventBacklog unsaved_events;                      // Against saved_tick.
-  EventBacklog unsynced_events;                     // Against durable_tick.
+  Tick initial_tick = 0;
+  TimePoint checkpoint_sync_deadline = TimePoint::min();  // Until then, a pending fsync is not lag.
+  Tick unrecoverable_tick = 0;                            // See Replica::refuse_full_state.
+  EventBacklog unsaved_events;                            // Against saved_tick.
+  EventBacklog unsynced_events;                           // Against durable_tick.
 
   TimePoint start_time;
   std::uint64_t schedule_version = 0;
@@ -119,6 +120,8 @@ class ReplicaState {
   TimePoint transfer_end_time = TimePoint::min();  // See Primary::announce_transfer.
   bool is_missing_clients = false;
   StandbyRank rank;
+  // A primary sends it to the standby that it names. A standby has only one that names itself.
+  SuccessorAssignment successor;
 
  private:
   void propose_outcome(MatchOutcome outcome, TimePoint now);

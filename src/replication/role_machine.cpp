@@ -8,10 +8,12 @@
 namespace tickwire::replication {
 namespace {
 
-// A replica that has not acknowledged its whole seed cannot be listed, so a timeout may discard it.
-constexpr Duration kSeedTimeout = 2s;
-// The slowest disk, in bytes per second, whose fsync of a seed does not count as lag.
-constexpr double kMinSeedSyncRate = 10e6;
+// A replica that has not acknowledged its whole initial checkpoint cannot be listed, so a timeout
+// may discard it.
+constexpr Duration kCheckpointTimeout = 2s;
+// The slowest disk, in bytes per second, whose fsync of an initial checkpoint does not count as
+// lag.
+constexpr double kMinCheckpointSyncRate = 10e6;
 constexpr Duration kQuorumPollInterval = 1s;
 constexpr Duration kQuorumTimeout = 60s;
 
@@ -43,9 +45,9 @@ RoleMachine::RoleMachine(ReplicaOptions options, ReplicaHost& host, Voter& voter
             state_.host.schedule_poll();
           },
           now),
-      followers_(state_),
-      role_(Empty{.timeout_time = now + kSeedTimeout}),
-      deadline_(now + kSeedTimeout) {
+      streams_(state_),
+      role_(Empty{.timeout_time = now + kCheckpointTimeout}),
+      deadline_(now + kCheckpointTimeout) {
   check(voter.get_id() == state_.get_id(), "a replica's voter must have the replica's id");
   voter.set_listener(this);
 }
@@ -75,7 +77,7 @@ void RoleMachine::update(TimePoint now) {
                             [](const Discarded& /*role*/) { return kNever; },
                             [](const auto& role) { return role.get_next_deadline(); }},
                  role_);
-  deadline_ = std::max(now, std::min({role_deadline, followers_.get_next_deadline(),
+  deadline_ = std::max(now, std::min({role_deadline, streams_.get_next_deadline(),
                                       state_.channel.get_next_deadline()}));
 }
 
@@ -115,7 +117,7 @@ void RoleMachine::update_role(TimePoint now) {
     }
   } else if (const auto* const empty = std::get_if<Empty>(&role_)) {
     if (now >= empty->timeout_time) {
-      discard({StatusCode::kUnavailable, "the seed did not arrive"}, now);
+      discard({StatusCode::kUnavailable, "the initial checkpoint did not arrive"}, now);
     }
   }
 }
@@ -123,7 +125,7 @@ void RoleMachine::update_role(TimePoint now) {
 void RoleMachine::start_creation(const RecordIdentity& identity, const Bytes& extension,
                                  TimePoint now) {
   check(get_role() == ReplicaRole::kEmpty, "create_match requires the role kEmpty");
-  role_.emplace<Creation>(state_, followers_, identity, extension, now);
+  role_.emplace<Creation>(state_, streams_, identity, extension, now);
 }
 
 void RoleMachine::finish_game_load(Status status, TimePoint now) {
@@ -132,7 +134,7 @@ void RoleMachine::finish_game_load(Status status, TimePoint now) {
     // After an error the replica stays alive, so that it can report the error to its seeder.
     empty->load_status = std::move(status);
     if (empty->seeder) {
-      send_seed_status(empty->seeder->endpoint);
+      send_learner_status(empty->seeder->endpoint);
     }
   } else if (!status.is_ok() && get_role() == ReplicaRole::kCreating) {
     discard(std::move(status), now);
@@ -140,30 +142,32 @@ void RoleMachine::finish_game_load(Status status, TimePoint now) {
 }
 
 bool RoleMachine::is_loading_game() const {
-  return !is_final() &&
-         (!state_.has_loaded_game || std::ranges::any_of(followers_, &Follower::is_preparing));
+  return !is_final() && (!state_.has_loaded_game ||
+                         std::ranges::any_of(streams_, &ReplicationStream::is_preparing));
 }
 
-void RoleMachine::provide_seed(ReplicaId learner_id, Bytes seed) {
-  if (Follower* const learner = followers_.find(learner_id)) {
-    learner->send_seed(std::move(seed));
+void RoleMachine::provide_initial_checkpoint(ReplicaId learner_id, Bytes checkpoint) {
+  if (ReplicationStream* const learner = streams_.find(learner_id)) {
+    learner->send_checkpoint(std::move(checkpoint));
   }
 }
 
-void RoleMachine::finish_seed_load(Status status, TimePoint now) {
+void RoleMachine::finish_checkpoint_load(Status status, TimePoint now) {
   const auto* const empty = std::get_if<Empty>(&role_);
-  check(empty != nullptr && empty->seed.is_complete(), "finish_seed_load requires a load_seed");
+  check(empty != nullptr && empty->checkpoint.is_complete(),
+        "finish_checkpoint_load requires a load_initial_checkpoint");
   if (!status.is_ok()) {
     discard(std::move(status), now);
     return;
   }
   const Seeder seeder = *empty->seeder;
-  state_.log = FrameLog(empty->seed_position);
-  state_.seed_tick = state_.simulated_tick = empty->seed_position.tick;
-  state_.seed_sync_deadline =
-      now + kMaxLag + from_seconds(static_cast<double>(empty->seed_bytes) / kMinSeedSyncRate);
-  role_.emplace<Standby>(state_, followers_, seeder, now);
-  send_seed_status(seeder.endpoint);
+  state_.log = FrameLog(empty->initial_position);
+  state_.initial_tick = state_.simulated_tick = empty->initial_position.tick;
+  state_.checkpoint_sync_deadline =
+      now + kMaxLag +
+      from_seconds(static_cast<double>(empty->checkpoint_bytes) / kMinCheckpointSyncRate);
+  role_.emplace<Standby>(state_, streams_, seeder, now);
+  send_learner_status(seeder.endpoint);
 }
 
 void RoleMachine::handle_voter_update(const VoterMessage* message, TimePoint now) {
@@ -198,15 +202,15 @@ void RoleMachine::handle_message(const WorkerEndpoint& worker, const ReplicaMess
     if (notice->is_removal) {
       handle_removal_notice(sender.id, message.revision, now);
     }
-  } else if (const auto* const chunk = std::get_if<SeedChunkMessage>(&message.body)) {
-    handle_seed_chunk(sender, message.revision, *chunk, now);
-  } else if (std::holds_alternative<SeedQuery>(message.body)) {
+  } else if (const auto* const chunk = std::get_if<CheckpointChunkMessage>(&message.body)) {
+    handle_checkpoint_chunk(sender, message.revision, *chunk, now);
+  } else if (std::holds_alternative<LearnerQuery>(message.body)) {
     if (accept_seeder(sender, message.revision, now) != nullptr || get_standby() != nullptr) {
-      send_seed_status(sender);
+      send_learner_status(sender);
     }
   } else if (!dispatch_to_role(sender, message, now)) {
     const bool is_unknown_sender =
-        !state_.config.has_member(sender.id) && followers_.find(sender.id) == nullptr;
+        !state_.config.has_member(sender.id) && streams_.find(sender.id) == nullptr;
     if (is_unknown_sender || message.revision < state_.revision) {
       state_.send(sender, ConfigNotice{.is_removal = is_unknown_sender}, message.revision);
     }
@@ -216,22 +220,23 @@ void RoleMachine::handle_message(const WorkerEndpoint& worker, const ReplicaMess
 bool RoleMachine::dispatch_to_role(const ReplicaEndpoint& sender, const ReplicaMessage& message,
                                    TimePoint now) {
   Standby* const standby = get_standby();
-  Follower* const follower = followers_.find(sender.id);
+  ReplicationStream* const stream = streams_.find(sender.id);
   // Sealing is tied to a revision, because the set of standbys is.
   const bool is_from_peer_standby = standby != nullptr && message.revision == state_.revision &&
                                     state_.config.find_standby(sender.id) != nullptr;
   const MessageBody& body = message.body;
-  if (follower != nullptr && std::holds_alternative<TakeoverQuery>(body)) {
-    follower->record_takeover_query(now);
+  if (stream != nullptr && std::holds_alternative<TakeoverQuery>(body)) {
+    stream->record_takeover_query(now);
   }
-  if (const auto* stream = std::get_if<StreamMessage>(&body); stream && standby) {
-    standby->handle_stream(sender, message.revision, *stream, now);
-  } else if (const auto* ack = std::get_if<AckMessage>(&body); ack && follower) {
-    follower->handle_ack(*ack, message.revision, now);
-  } else if (const auto* seed_ack = std::get_if<SeedAckMessage>(&body); seed_ack && follower) {
-    follower->handle_seed_ack(*seed_ack, now);
-  } else if (const auto* status = std::get_if<SeedStatus>(&body); status && follower) {
-    follower->handle_seed_status(*status, now);
+  if (const auto* slice = std::get_if<StreamMessage>(&body); slice && standby) {
+    standby->handle_stream(sender, message.revision, *slice, now);
+  } else if (const auto* ack = std::get_if<AckMessage>(&body); ack && stream) {
+    stream->handle_ack(*ack, message.revision, now);
+  } else if (const auto* checkpoint_ack = std::get_if<CheckpointAckMessage>(&body);
+             checkpoint_ack && stream) {
+    stream->handle_checkpoint_ack(*checkpoint_ack, now);
+  } else if (const auto* status = std::get_if<LearnerStatus>(&body); status && stream) {
+    stream->handle_learner_status(*status, now);
   } else if (const auto* query = std::get_if<TakeoverQuery>(&body); query && is_from_peer_standby) {
     standby->handle_query(sender, *query, now);
   } else if (const auto* reply = std::get_if<TakeoverReply>(&body); reply && is_from_peer_standby) {
@@ -253,39 +258,39 @@ RoleMachine::Empty* RoleMachine::accept_seeder(const ReplicaEndpoint& sender, Re
     return nullptr;
   }
   empty->seeder = {sender, std::max(revision, empty->seeder ? empty->seeder->revision : 0)};
-  empty->timeout_time = now + kSeedTimeout;
+  empty->timeout_time = now + kCheckpointTimeout;
   return empty;
 }
 
-void RoleMachine::send_seed_status(const ReplicaEndpoint& seeder) {
-  using enum SeedStatus::Phase;
-  SeedStatus status{.phase = kSeeded, .is_draining = state_.is_draining};
+void RoleMachine::send_learner_status(const ReplicaEndpoint& seeder) {
+  using enum LearnerStatus::Phase;
+  LearnerStatus status{.phase = kSeeded, .is_draining = state_.is_draining};
   if (const auto* const empty = std::get_if<Empty>(&role_)) {
-    status.phase = state_.has_loaded_game ? kAwaitingSeed : kLoadingGame;
+    status.phase = state_.has_loaded_game ? kAwaitingCheckpoint : kLoadingGame;
     status.load_status = empty->load_status;
   }
   state_.send(seeder, status, kAnyRevision);
 }
 
-void RoleMachine::handle_seed_chunk(const ReplicaEndpoint& sender, Revision revision,
-                                    const SeedChunkMessage& chunk, TimePoint now) {
+void RoleMachine::handle_checkpoint_chunk(const ReplicaEndpoint& sender, Revision revision,
+                                          const CheckpointChunkMessage& chunk, TimePoint now) {
   if (get_standby() != nullptr) {
-    send_seed_status(sender);
+    send_learner_status(sender);
     return;
   }
   Empty* const empty = accept_seeder(sender, revision, now);
-  if (empty == nullptr || !empty->load_status.is_ok()) {
+  if (empty == nullptr) {
     return;
   }
-  const bool was_complete = empty->seed.is_complete();
-  if (!empty->seed.add_chunk(chunk)) {
+  const bool was_complete = empty->checkpoint.is_complete();
+  if (!empty->checkpoint.add_chunk(chunk)) {
     return;
   }
-  state_.send(sender, SeedAckMessage{.index = chunk.index}, kAnyRevision);
-  if (!was_complete && empty->seed.is_complete()) {
-    empty->seed_position = chunk.position;
-    empty->seed_bytes = chunk.seed_bytes;
-    state_.host.load_seed(empty->seed.take_seed(), chunk.position.tick);
+  state_.send(sender, CheckpointAckMessage{.index = chunk.index}, kAnyRevision);
+  if (!was_complete && empty->checkpoint.is_complete()) {
+    empty->initial_position = chunk.position;
+    empty->checkpoint_bytes = chunk.checkpoint_bytes;
+    state_.host.load_initial_checkpoint(empty->checkpoint.take_checkpoint(), chunk.position.tick);
   }
 }
 
@@ -300,9 +305,9 @@ void RoleMachine::handle_removal_notice(ReplicaId sender, Revision revision, Tim
 }
 
 void RoleMachine::handle_gone(const std::function<bool(const ReplicaEndpoint&)>& predicate) {
-  for (Follower& follower : followers_) {
-    if (predicate(follower.get_endpoint())) {
-      follower.set_terminated();
+  for (ReplicationStream& stream : streams_) {
+    if (predicate(stream.get_endpoint())) {
+      stream.set_terminated();
     }
   }
   Standby* const standby = get_standby();
@@ -337,7 +342,7 @@ bool RoleMachine::adopt_record(TimePoint now) {
   if (state_.revision == 0) {
     state_.release_time = now;  // The registration may have taken long.
   }
-  followers_.record_standby_count(config.standbys.size());
+  streams_.record_standby_count(config.standbys.size());
   const MatchConfig* const proposal = state_.channel.get_proposal();
   const bool is_own_proposal = proposal != nullptr && proposal->attempt_id == config.attempt_id &&
                                proposal->primary == config.primary;
@@ -393,12 +398,12 @@ void RoleMachine::lead(const MatchConfig& previous, bool is_own_proposal, TimePo
     primary->handle_config(previous, now);
   } else if (standby != nullptr) {
     if (!is_own_proposal) {
-      followers_.clear(now);
+      streams_.clear(now);
     }
     if (!config.has_member(previous.primary.id)) {
-      followers_.exclude_machine(previous.primary.worker, now);
+      streams_.exclude_machine(previous.primary.worker, now);
     }
-    role_.emplace<Primary>(state_, followers_, previous, now);
+    role_.emplace<Primary>(state_, streams_, previous, now);
     state_.host.report_event(
         ReplicaEventKind::kPrimaryChanged,
         fmt::format("{} from node {}", is_own_proposal ? "takeover" : "handover",
@@ -406,7 +411,7 @@ void RoleMachine::lead(const MatchConfig& previous, bool is_own_proposal, TimePo
   } else {
     state_.start_time = now;
     ++state_.schedule_version;
-    role_.emplace<Primary>(state_, followers_, previous, now);
+    role_.emplace<Primary>(state_, streams_, previous, now);
     return;
   }
   if (config.standbys != previous.standbys) {
@@ -418,13 +423,13 @@ void RoleMachine::follow(const MatchConfig& previous, TimePoint now) {
   if (Standby* const standby = get_standby()) {
     standby->handle_config(previous, now);
   } else {
-    followers_.clear(now);
-    role_.emplace<Standby>(state_, followers_, std::nullopt, now);
+    streams_.clear(now);
+    role_.emplace<Standby>(state_, streams_, std::nullopt, now);
   }
 }
 
 void RoleMachine::finish(bool is_own_proposal, TimePoint now) {
-  followers_.clear(now);
+  streams_.clear(now);
   role_.emplace<Finished>();
   state_.voter.set_listener(nullptr);
   const bool has_ended = state_.config.phase == MatchPhase::kEnded;
@@ -441,7 +446,7 @@ void RoleMachine::finish(bool is_own_proposal, TimePoint now) {
 }
 
 void RoleMachine::discard(Status reason, TimePoint now) {
-  followers_.clear(now);
+  streams_.clear(now);
   role_.emplace<Discarded>();
   state_.voter.set_listener(nullptr);
   if (!was_listed_) {

@@ -3,15 +3,15 @@
 
 #include <variant>
 
+#include "replication/checkpoint_transfer.h"
 #include "replication/creation.h"
 #include "replication/primary.h"
-#include "replication/seed_transfer.h"
 #include "replication/standby.h"
 
 namespace tickwire::replication {
 
-// Except for the arrival of the seed and for timeouts of replicas that are not listed, a role
-// changes only when the replica learns of a later revision of the configuration.
+// Except for the arrival of the initial checkpoint and for timeouts of replicas that are not
+// listed, a role changes only when the replica learns of a later revision of the configuration.
 class RoleMachine : public VoterListener {
  public:
   RoleMachine(ReplicaOptions options, ReplicaHost& host, Voter& voter, TimePoint now);
@@ -23,8 +23,8 @@ class RoleMachine : public VoterListener {
 
   void start_creation(const RecordIdentity& identity, const Bytes& extension, TimePoint now);
   void finish_game_load(Status status, TimePoint now);
-  void provide_seed(ReplicaId learner_id, Bytes seed);
-  void finish_seed_load(Status status, TimePoint now);
+  void provide_initial_checkpoint(ReplicaId learner_id, Bytes checkpoint);
+  void finish_checkpoint_load(Status status, TimePoint now);
   void handle_message(const WorkerEndpoint& worker, const ReplicaMessage& message, TimePoint now);
   void handle_voter_update(const VoterMessage* message, TimePoint now) override;
   // `successor` is nullptr if it is unknown.
@@ -44,10 +44,10 @@ class RoleMachine : public VoterListener {
 
  private:
   struct Empty {
-    SeedReceiver seed;
+    CheckpointReceiver checkpoint;
     std::optional<Seeder> seeder;
-    LogPosition seed_position;
-    std::size_t seed_bytes = 0;
+    LogPosition initial_position;
+    std::size_t checkpoint_bytes = 0;
     Status load_status;
     TimePoint timeout_time;
   };
@@ -58,9 +58,9 @@ class RoleMachine : public VoterListener {
   void stop_if_unresolved(TimePoint now);
   // Returns nullptr unless the role is kEmpty and `sender` is the first seeder to contact it.
   Empty* accept_seeder(const ReplicaEndpoint& sender, Revision revision, TimePoint now);
-  void send_seed_status(const ReplicaEndpoint& seeder);
-  void handle_seed_chunk(const ReplicaEndpoint& sender, Revision revision,
-                         const SeedChunkMessage& chunk, TimePoint now);
+  void send_learner_status(const ReplicaEndpoint& seeder);
+  void handle_checkpoint_chunk(const ReplicaEndpoint& sender, Revision revision,
+                               const CheckpointChunkMessage& chunk, TimePoint now);
   void handle_removal_notice(ReplicaId sender, Revision revision, TimePoint now);
   // Returns false if no role has a use for `message`.
   bool dispatch_to_role(const ReplicaEndpoint& sender, const ReplicaMessage& message,
@@ -77,7 +77,7 @@ class RoleMachine : public VoterListener {
   [[nodiscard]] bool is_final() const { return get_role() >= ReplicaRole::kFinished; }
 
   ReplicaState state_;
-  FollowerSet followers_;
+  StreamSet streams_;
   // In the order of ReplicaRole.
   std::variant<Empty, Creation, Standby, Primary, Finished, Discarded> role_;
   Status discard_reason_;

@@ -21,7 +21,7 @@ constexpr int kNoticeCount = 10;      // The same.
 
 }  // namespace
 
-Standby::Standby(ReplicaState& state, FollowerSet& learners, std::optional<Seeder> seeder,
+Standby::Standby(ReplicaState& state, StreamSet& learners, std::optional<Seeder> seeder,
                  TimePoint now)
     : state_(state),
       learners_(learners),
@@ -143,6 +143,7 @@ void Standby::follow_schedule(const StreamMessage& stream, TimePoint now) {
   }
   newest_message_ = message;
   is_takeover_requested_ = stream.requests_takeover;
+  state_.successor = {state_.get_id(), stream.successor_load_permille};
   primary_.set_extra_timeout(std::chrono::milliseconds(stream.extra_timeout_ms));
   if (stream.schedule_version != state_.schedule_version) {
     state_.schedule_version = stream.schedule_version;
@@ -156,7 +157,7 @@ AckMessage Standby::make_ack(Term term, TimePoint now) {
   catch_up_.update(state_, std::max(last_tick, reported_replicated_tick_), seeder_.has_value(),
                    now);
   const bool has_slow_disk = slow_disk_.update(
-      state_.unsynced_events.is_overdue(now) && now >= state_.seed_sync_deadline, now);
+      state_.unsynced_events.is_overdue(now) && now >= state_.checkpoint_sync_deadline, now);
   return {.term = term,
           .end_offset = state_.log.get_end_offset(),
           .last_tick = last_tick,
@@ -202,10 +203,8 @@ void Standby::handle_query(const ReplicaEndpoint& sender, const TakeoverQuery& q
                       .start_offset = log.get_start().offset,
                       .last_position = log.get_last_position(),
                       .offset = query.offset,
-                      .bid = {.rank = state_.host.get_takeover_rank()}};
-  if (takeover_) {
-    reply.bid.decision = takeover_->get_decision();
-  }
+                      .bid = state_.make_bid(takeover_ ? takeover_->get_decision()
+                                                       : TakeoverBid::Decision::kUndecided)};
   do {
     reply.slice = query.is_seal ? log.get_slice(reply.offset, kBulkSliceBytes) : ByteSpan();
     state_.send(sender, reply, kAnyRevision);
@@ -265,10 +264,12 @@ void Standby::poll_seeder(TimePoint now) {
   }
 }
 
-// Otherwise a takeover waits for a learner or for the game, and the other standby cannot veto it.
+// Otherwise a takeover waits for a learner or for the game, or the other standby cannot veto it. On
+// an overloaded worker it would cause further takeovers.
 bool Standby::is_takeover_cheap() const {
   return !seeder_ && state_.config.standbys.size() > 1 && !state_.is_diverged &&
-         !state_.is_game_outdated && !state_.needs_restore && !catch_up_.is_catching_up();
+         !state_.is_game_outdated && !state_.needs_restore && !catch_up_.is_catching_up() &&
+         !state_.rank.is_behind && state_.rank.get_load() < 1;
 }
 
 bool Standby::has_lost_primary(TimePoint now) const {
@@ -294,7 +295,7 @@ void Standby::update(TimePoint now) {
       takeover_.emplace(state_, learners_, now);
     }
     takeover_->update(primary_, now);
-    for (Follower& learner : learners_) {
+    for (ReplicationStream& learner : learners_) {
       learner.update(!learner.get_progress().ack_time, now);
     }
   } else {

@@ -17,8 +17,8 @@ struct Seeder {
 
 class Standby {
  public:
-  // `seeder` is absent for a former primary. Both references must outlive the role.
-  Standby(ReplicaState& state, FollowerSet& learners, std::optional<Seeder> seeder, TimePoint now);
+  // `initial_checkpointer` is absent for a former primary. Both references must outlive the role.
+  Standby(ReplicaState& state, StreamSet& learners, std::optional<Seeder> seeder, TimePoint now);
 
   // Continues under `state.config`, which follows `previous`.
   void handle_config(const MatchConfig& previous, TimePoint now);
@@ -62,7 +62,7 @@ class Standby {
   [[nodiscard]] TimePoint get_suspicion_time() const;
 
   ReplicaState& state_;
-  FollowerSet& learners_;
+  StreamSet& learners_;
   std::optional<Seeder> seeder_;
   PrimaryMonitor primary_;
   TimePoint replication_time_;  // When `reported_replicated_tick_` last advanced.

@@ -22,7 +22,7 @@ constexpr Duration kLearnerTimeout = 300ms;
 
 }  // namespace
 
-Takeover::Takeover(ReplicaState& state, FollowerSet& learners, TimePoint now)
+Takeover::Takeover(ReplicaState& state, StreamSet& learners, TimePoint now)
     : state_(state),
       learners_(learners),
       selection_(state.config.standbys.front().id == state.get_id()),
@@ -114,7 +114,7 @@ void Takeover::start_sealing(TimePoint now) {
 void Takeover::update_selection(TimePoint now) {
   if (peer_ && has_sealed_all() && peer_->log->last_position.tick == state_.log.get_last_tick() &&
       can_lead() && !state_.is_game_outdated && peer_->first_event == state_.first_event &&
-      selection_.update_decision(state_.host.get_takeover_rank()) &&
+      selection_.update_decision(state_.make_bid(get_decision())) &&
       selection_.get_decision() == TakeoverBid::Decision::kDeclined) {
     query_time_ = now;
   }
@@ -131,7 +131,7 @@ void Takeover::send_queries(TimePoint now) {
   if (const std::optional<Peer>& peer = get_other_standby()) {
     const TakeoverQuery query{.is_seal = fetched_frames_.has_value(),
                               .offset = fetched_frames_ ? fetched_frames_->get_end_offset() : 0,
-                              .bid = {get_decision(), state_.host.get_takeover_rank()}};
+                              .bid = state_.make_bid(get_decision())};
     state_.send(peer->endpoint, query, 0);
     fetch_end_offset_ = query.offset + kMaxFetchBytes;
   }
@@ -237,7 +237,7 @@ void Takeover::propose_if_ready(const PrimaryMonitor& primary, TimePoint now) {
     proposal.standbys.push_back(peer_->endpoint);
   }
   if (!peer_ || peer_->log->last_position.tick < longest_tick) {
-    if (const Follower* const learner = prepare_learner(now)) {
+    if (const ReplicationStream* const learner = prepare_learner(now)) {
       proposal.standbys.push_back(learner->get_endpoint());
     } else if (now < *learner_deadline_ || !peer_) {
       return;  // A primary without any standby could release nothing, and would depose one that
@@ -250,17 +250,18 @@ void Takeover::propose_if_ready(const PrimaryMonitor& primary, TimePoint now) {
 }
 
 // Returns a learner that holds this replica's log, or nullptr while there is none.
-const Follower* Takeover::prepare_learner(TimePoint now) {
+const ReplicationStream* Takeover::prepare_learner(TimePoint now) {
   if (!learner_deadline_) {
     learner_deadline_ = now + kLearnerTimeout;
     learners_.exclude_machine(state_.config.primary.worker, now);
   }
-  learners_.remove_learners([](const Follower& learner) { return !learner.is_healthy(); }, now);
+  learners_.remove_learners(
+      [](const ReplicationStream& learner) { return !learner.is_sufficient(); }, now);
   if (learners_.size() == 0) {
     learners_.search_learner(peer_ ? &peer_->endpoint : nullptr, now);
     return nullptr;
   }
-  Follower& learner = *learners_.begin();
+  ReplicationStream& learner = *learners_.begin();
   if (!peer_) {
     learner.skip_game_load();
   }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "replication/candidate_selection.h"
-#include "replication/follower_set.h"
+#include "replication/stream_set.h"
 
 namespace tickwire::replication {
 
@@ -16,7 +16,7 @@ namespace tickwire::replication {
 class Takeover {
  public:
   // Both references must outlive the attempt.
-  Takeover(ReplicaState& state, FollowerSet& learners, TimePoint now);
+  Takeover(ReplicaState& state, StreamSet& learners, TimePoint now);
 
   void update(const PrimaryMonitor& primary, TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const { return query_time_; }
@@ -62,7 +62,7 @@ class Takeover {
   void update_selection(TimePoint now);
   void send_queries(TimePoint now);
   void propose_if_ready(const PrimaryMonitor& primary, TimePoint now);
-  [[nodiscard]] const Follower* prepare_learner(TimePoint now);
+  [[nodiscard]] const ReplicationStream* prepare_learner(TimePoint now);
   [[nodiscard]] bool has_sealed_all() const;
   [[nodiscard]] Tick get_longest_tick() const;
   [[nodiscard]] bool can_lead() const;
@@ -74,7 +74,7 @@ class Takeover {
   [[nodiscard]] bool is_unreachable(TimePoint message_time, TimePoint now) const;
 
   ReplicaState& state_;
-  FollowerSet& learners_;
+  StreamSet& learners_;
   std::optional<Peer> peer_;
   std::optional<Peer> excluded_peer_;  // At most one of the two is set.
   CandidateSelection selection_;

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kMaxUnreplicatedTime = 500ms;
 constexpr std::size_t kMaxUnreplicatedBytes = std::size_t{4} << 20;
-// Replicated frames that only a slow or silent follower needs. Past this, it must be seeded again.
+// Replicated frames that only a slow or silent receiver needs. Past this, it must be seeded again.
 constexpr std::size_t kMaxRetainedBytes = std::size_t{4} << 20;
 constexpr Duration kMaxRetainedTime = 30s;
 // Large frames are retained for this long, also beyond kMaxRetainedBytes.
@@ -15,13 +15,13 @@ constexpr Duration kMinRetainedTime = 2s;
 constexpr std::size_t kMaxLearnerBacklogBytes = std::size_t{256} << 20;
 
 // Returns the newest tick that one of `standbys` has acknowledged, or under rule D4 all of them.
-Tick get_acknowledged_tick(const ReplicaState& state, const FollowerSet& followers,
+Tick get_acknowledged_tick(const ReplicaState& state, const StreamSet& streams,
                            std::span<const ReplicaEndpoint> standbys) {
   Tick highest_tick = 0;
   Tick lowest_tick = state.log.get_last_tick();
   for (const ReplicaEndpoint& standby : standbys) {
-    const Follower* const follower = followers.find(standby.id);
-    const Tick tick = follower != nullptr ? follower->get_progress().acknowledged_tick : 0;
+    const ReplicationStream* const stream = streams.find(standby.id);
+    const Tick tick = stream != nullptr ? stream->get_progress().acknowledged_tick : 0;
     if (!is_on_same_machine(standby, state.options.endpoint)) {
       highest_tick = std::max(highest_tick, tick);
       lowest_tick = std::min(lowest_tick, tick);
@@ -30,13 +30,13 @@ Tick get_acknowledged_tick(const ReplicaState& state, const FollowerSet& followe
   return state.requires_all_standbys() ? std::min(lowest_tick, highest_tick) : highest_tick;
 }
 
-Tick get_trim_tick(const ReplicaState& state, const FollowerSet& followers) {
+Tick get_trim_tick(const ReplicaState& state, const StreamSet& streams) {
   const FrameLog& log = state.log;
   const Tick limit = std::max(state.replicated_tick, log.get_start().tick);
   Tick tick = limit;
-  for (const Follower& follower : followers) {
-    if (follower.has_log_position()) {
-      tick = std::min(tick, follower.get_progress().held_tick);
+  for (const ReplicationStream& stream : streams) {
+    if (stream.has_log_position()) {
+      tick = std::min(tick, stream.get_progress().held_tick);
     }
   }
   tick = std::max(tick, log.get_start().tick);
@@ -45,10 +45,11 @@ Tick get_trim_tick(const ReplicaState& state, const FollowerSet& followers) {
          log.get_position(limit).offset - log.get_position(tick).offset > max_bytes) {
     ++tick;
   }
-  // The transfer of a large seed outlasts these limits, and its learner needs every later frame.
-  for (const Follower& follower : followers) {
-    const Tick held_tick = follower.get_progress().held_tick;
-    if (follower.has_log_position() && !followers.is_listed(follower) && follower.is_eligible() &&
+  // The transfer of a large initial checkpoint outlasts these limits, and its learner needs every
+  // later frame.
+  for (const ReplicationStream& stream : streams) {
+    const Tick held_tick = stream.get_progress().held_tick;
+    if (stream.has_log_position() && !streams.is_listed(stream) && stream.is_eligible() &&
         held_tick >= log.get_start().tick && held_tick < tick &&
         log.get_end_offset() - log.get_position(held_tick).offset <= kMaxLearnerBacklogBytes) {
       tick = held_tick;
@@ -59,42 +60,42 @@ Tick get_trim_tick(const ReplicaState& state, const FollowerSet& followers) {
 
 }  // namespace
 
-Tick get_twice_durable_tick(const ReplicaState& state, const FollowerSet& followers,
+Tick get_twice_durable_tick(const ReplicaState& state, const StreamSet& streams,
                             EventSequence first_event, bool counts_lost_standbys) {
   Tick highest_tick = state.first_event <= first_event ? state.durable_tick : 0;
   const ReplicaEndpoint* highest_member = &state.options.endpoint;
   Tick second_highest_tick = 0;  // On another machine than `highest_member`.
-  for (const Follower& follower : followers) {
-    if (followers.is_listed(follower) && (counts_lost_standbys || !follower.is_lost()) &&
-        follower.get_progress().health.first_event <= first_event) {
-      const Tick tick = follower.get_progress().durable_tick;
-      if (!is_on_same_machine(follower.get_endpoint(), *highest_member)) {
+  for (const ReplicationStream& stream : streams) {
+    if (streams.is_listed(stream) && (counts_lost_standbys || !stream.is_lost()) &&
+        stream.get_progress().health.first_event <= first_event) {
+      const Tick tick = stream.get_progress().durable_tick;
+      if (!is_on_same_machine(stream.get_endpoint(), *highest_member)) {
         second_highest_tick = std::max(second_highest_tick, std::min(highest_tick, tick));
       }
       if (tick > highest_tick) {
         highest_tick = tick;
-        highest_member = &follower.get_endpoint();
+        highest_member = &stream.get_endpoint();
       }
     }
   }
   return second_highest_tick;
 }
 
-void advance_watermarks(ReplicaState& state, const FollowerSet& followers,
+void advance_watermarks(ReplicaState& state, const StreamSet& streams,
                         std::span<const ReplicaEndpoint> next_standbys, TimePoint now) {
   Tick replicated_tick = state.log.get_last_tick();
   Tick durable_tick = state.durable_tick;
   if (state.config.standby_count > 0) {
-    replicated_tick = get_acknowledged_tick(state, followers, state.config.standbys);
-    durable_tick = get_twice_durable_tick(state, followers);
+    replicated_tick = get_acknowledged_tick(state, streams, state.config.standbys);
+    durable_tick = get_twice_durable_tick(state, streams);
   }
   if (!next_standbys.empty()) {
     replicated_tick =
-        std::min(replicated_tick, get_acknowledged_tick(state, followers, next_standbys));
+        std::min(replicated_tick, get_acknowledged_tick(state, streams, next_standbys));
   }
   state.advance_replicated_tick(replicated_tick, now);
   state.saved_tick = std::max(state.saved_tick, std::min(state.replicated_tick, durable_tick));
-  state.trim_tick = get_trim_tick(state, followers);
+  state.trim_tick = get_trim_tick(state, streams);
 }
 
 bool is_replication_window_full(const ReplicaState& state) {

@@ -92,6 +92,10 @@ struct LinkSection {
   double rtt_high_ms = 100;
   std::string trace_file;  // Absolute. Its content is in `options.trace`.
   LinkOptions options;     // `options.rtt_ms` is drawn per client.
+  int path_count = 1;
+  bool blocks_udp = false;
+  double second_path_extra_rtt_ms = 0;
+  bool paths_share_outages = false;
 };
 
 // The actions up to kClockJump have targets.

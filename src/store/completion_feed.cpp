@@ -10,7 +10,6 @@ namespace {
 constexpr int kAcknowledged = 1;
 constexpr int kPending = 2;
 
-// Each entry takes two queries.
 constexpr std::size_t kMaxEntriesPerRequest = 100;
 
 // The due time, the match id and the ordinal.
@@ -53,7 +52,7 @@ void append_due_entries(SqlTransaction& transaction, WallTime now, bool includes
   transaction.enqueue("SELECT tickwire_lock('/completions')");
   std::uint64_t last_index = read_end_cursor(transaction).index;
   // All transactions change rows in the order of their ids, to avoid deadlocks.
-  std::map<std::pair<std::string, std::size_t>, std::uint64_t> indices;
+  std::map<RowKey, std::uint64_t> indices;
   for (const auto& [time, match_id, ordinal] :
        list_due_entries(transaction, now, includes_acknowledged, kMaxEntriesPerRequest)) {
     indices[{match_id, ordinal}] = ++last_index;
@@ -145,13 +144,20 @@ StoredCompletions read_completions(SqlTransaction& transaction, const ClusterRow
     page.next_cursor.index = std::get<0>(entries.back());
   }
   // The rows are not locked. One that has changed since the query above has a later entry too.
+  std::set<std::string> match_ids;
   for (const auto& [index, match_id, ordinal] : entries) {
-    for (MatchRow& row : select_match_rows(transaction, "WHERE match_id = $1 AND ordinal = $2",
-                                           match_id, ordinal)) {
-      if (row.has_final_record() || (row.match.is_unresolved && !cluster.is_recovering)) {
-        std::optional<StoredResult> result = read_complete_result(transaction, row);
-        page.entries.push_back({std::move(row.match), std::move(result)});
-      }
+    match_ids.insert(match_id);
+  }
+  const std::map<RowKey, MatchRow> rows = select_rows_of_ids(transaction, match_ids);
+  const std::map<RowKey, StoredResult> results = read_complete_results(transaction, rows);
+  for (const auto& [index, match_id, ordinal] : entries) {
+    const auto row = rows.find({match_id, ordinal});
+    if (row != rows.end() && (row->second.has_final_record() ||
+                              (row->second.match.is_unresolved && !cluster.is_recovering))) {
+      const auto result = results.find(row->first);
+      page.entries.push_back({row->second.match, result != results.end()
+                                                     ? std::optional(result->second)
+                                                     : std::nullopt});
     }
   }
   return page;

@@ -1,11 +1,14 @@
 #include "store/match_row.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/error.h"
 #include "match/event_log.h"
 #include "store/completion_feed.h"
+#include "store/id_transfer.h"
 #include "store/match_search.h"
+#include "store/query_in_parts.h"
 
 namespace tickwire {
 namespace {
@@ -60,21 +63,57 @@ void refresh_live_time(SqlTransaction& transaction, const MatchReport& report, c
   }
 }
 
-std::vector<Upload> select_uploads(SqlTransaction& transaction, const MatchRow& row) {
-  std::vector<Upload> uploads;
-  for (const auto& [header, next_event, is_finished] :
-       transaction.execute<Bytes, EventSequence, bool>(
-           R"(SELECT header, next_event, is_finished FROM tickwire_uploads
-              WHERE match_id = $1 AND ordinal = $2 ORDER BY upload_index)",
-           row.match.match_id, row.ordinal)) {
-    uploads.push_back({{}, next_event, is_finished});
-    if (!deserialize(header, uploads.back().copy)) {
-      transaction.fail(make_error(StatusCode::kDataLoss,
-                                  R"(the store has a malformed upload of match "{}")",
-                                  row.match.match_id));
+std::map<RowKey, std::vector<Upload>> select_uploads(SqlTransaction& transaction,
+                                                     const std::set<std::string>& match_ids) {
+  std::map<RowKey, std::vector<Upload>> uploads;
+  query_in_parts(match_ids, [&](const std::string& condition, const auto& parameters) {
+    for (const auto& [match_id, ordinal, header, next_event, is_finished] :
+         transaction.execute_with<std::string, std::size_t, Bytes, EventSequence, bool>(
+             "SELECT match_id, ordinal, header, next_event, is_finished FROM tickwire_uploads "
+             "WHERE " +
+                 condition + " ORDER BY match_id, ordinal, upload_index",
+             parameters)) {
+      Upload upload{{}, next_event, is_finished};
+      if (!deserialize(header, upload.copy)) {
+        transaction.fail(make_error(StatusCode::kDataLoss,
+                                    R"(the store has a malformed upload of match "{}")", match_id));
+      }
+      uploads[{match_id, ordinal}].push_back(std::move(upload));
+    }
+  });
+  return uploads;
+}
+
+// For the rows with ordinal 0. Any two nodes share a match, so waiting for a locked row would
+// serialize the reports of the whole cluster. Whoever has locked it refreshes or deletes it.
+void refresh_live_times(SqlTransaction& transaction, const std::set<std::string>& match_ids,
+                        WallTime now) {
+  query_in_parts(match_ids, [&](const std::string& condition,
+                                std::vector<SqlParameter> parameters) {
+    parameters.push_back(SqlTransaction::convert_parameters(now).front());
+    transaction.enqueue_with(
+        fmt::format(
+            R"(UPDATE tickwire_unfinished_matches SET live_time = ${}
+                   WHERE ordinal = 0 AND match_id IN (
+                     SELECT match_id FROM tickwire_unfinished_matches WHERE {} AND ordinal = 0 {}))",
+            parameters.size(), condition,
+            transaction.get_dialect() == SqlDialect::kPostgresql ? "FOR UPDATE SKIP LOCKED" : ""),
+        parameters);
+  });
+}
+
+// Returns the row of `report` if the report changes at most its live time and its free seats.
+const MatchRow* find_unchanged_row(const MatchReport& report,
+                                   const std::map<RowKey, MatchRow>& rows) {
+  for (auto entry = rows.lower_bound({report.match_id, 0});
+       entry != rows.end() && entry->first.first == report.match_id; ++entry) {
+    if (const MatchRow& row = entry->second;
+        row.match.record.incarnation == report.record.incarnation && !changes_row(report, row) &&
+        (row.is_complete || report.copies.empty())) {
+      return &row;
     }
   }
-  return uploads;
+  return nullptr;
 }
 
 // Merges the finished uploads, and `candidate` if given. Indices are those of `uploads`.
@@ -134,27 +173,86 @@ std::vector<MatchRow> query_match_rows(SqlTransaction& transaction,
   return rows;
 }
 
-// A complete result changes only by its deletion.
-std::optional<StoredResult> read_complete_result(SqlTransaction& transaction, const MatchRow& row) {
-  if (!row.is_complete || row.match.is_acknowledged) {
-    return std::nullopt;
-  }
-  StoredResult result = merge_uploads(select_uploads(transaction, row), row.match.record).result;
-  return result.may_lack_events ? std::nullopt : std::optional(std::move(result));
+std::map<RowKey, MatchRow> select_rows_of_ids(SqlTransaction& transaction,
+                                              const std::set<std::string>& match_ids,
+                                              const std::string& free_seat_count) {
+  std::map<RowKey, MatchRow> rows;
+  query_in_parts(match_ids, [&](const std::string& condition, const auto& parameters) {
+    for (MatchRow& row :
+         query_match_rows(transaction, free_seat_count, "WHERE " + condition, parameters)) {
+      RowKey key{row.match.match_id, row.ordinal};
+      rows.emplace(std::move(key), std::move(row));
+    }
+  });
+  return rows;
 }
 
-std::optional<MatchReceipt> apply_repeated_report(SqlTransaction& transaction,
-                                                  const ClusterRow& cluster,
-                                                  const MatchReport& report) {
-  const std::vector<MatchRow> rows =
-      select_match_rows(transaction, "WHERE match_id = $1 AND incarnation = $2", report.match_id,
-                        report.record.incarnation);
-  if (rows.empty() || changes_row(report, rows.front()) ||
-      (!rows.front().is_complete && !report.copies.empty())) {
-    return std::nullopt;
+// A complete result changes only by its deletion.
+std::map<RowKey, StoredResult> read_complete_results(SqlTransaction& transaction,
+                                                     const std::map<RowKey, MatchRow>& rows) {
+  const auto has_result = [](const MatchRow& row) {
+    return row.is_complete && !row.match.is_acknowledged;
+  };
+  std::set<std::string> match_ids;
+  for (const auto& [key, row] : rows) {
+    if (has_result(row)) {
+      match_ids.insert(row.match.match_id);
+    }
   }
-  refresh_live_time(transaction, report, rows.front(), cluster.now);
-  return make_receipt(rows.front(), report.copies.size());
+  std::map<RowKey, std::vector<Upload>> uploads = select_uploads(transaction, match_ids);
+  std::map<RowKey, StoredResult> results;
+  for (const auto& [key, row] : rows) {
+    if (has_result(row)) {
+      if (StoredResult result = merge_uploads(uploads[key], row.match.record).result;
+          !result.may_lack_events) {
+        results.emplace(key, std::move(result));
+      }
+    }
+  }
+  return results;
+}
+
+std::vector<MatchReceipt> apply_reports(SqlTransaction& transaction, const ClusterRow& cluster,
+                                        std::span<const MatchReport> reports) {
+  // All transactions lock their ids in ascending order, to avoid deadlocks.
+  std::vector<std::size_t> indices(reports.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  std::ranges::sort(indices, {}, [&](const std::size_t& index) {
+    return std::tie(reports[index].match_id, index);
+  });
+  std::set<std::string> match_ids;
+  for (const MatchReport& report : reports) {
+    match_ids.insert(report.match_id);
+  }
+  std::map<RowKey, MatchRow> rows = select_rows_of_ids(transaction, match_ids, kFreeSeatQuery);
+  std::set<std::string> live_ids;
+  std::vector<MatchReceipt> receipts(reports.size());
+  for (const std::size_t index : indices) {
+    const MatchReport& report = reports[index];
+    const MatchRow* const row = find_unchanged_row(report, rows);
+    if (row != nullptr && row->ordinal == 0 &&
+        report.free_seat_count.value_or(row->match.free_seat_count) == row->match.free_seat_count) {
+      if (report.activity == MatchActivity::kLive && !row->has_final_record()) {
+        live_ids.insert(report.match_id);
+      }
+      receipts[index] = make_receipt(*row, report.copies.size());
+      continue;
+    }
+    refresh_live_times(transaction, std::exchange(live_ids, {}), cluster.now);
+    if (row != nullptr) {
+      refresh_live_time(transaction, report, *row, cluster.now);
+      receipts[index] = make_receipt(*row, report.copies.size());
+    } else {
+      receipts[index] =
+          LockedMatch(transaction, cluster, report.match_id, report.record.incarnation)
+              .apply_report(report);
+    }
+    // A further report of this id must see the change.
+    rows.erase(rows.lower_bound({report.match_id, 0}),
+               rows.upper_bound({report.match_id, SIZE_MAX}));
+  }
+  refresh_live_times(transaction, live_ids, cluster.now);
+  return receipts;
 }
 
 void delete_uploads(SqlTransaction& transaction, const std::string& match_id, std::size_t ordinal) {
@@ -186,7 +284,7 @@ LockedMatch::LockedMatch(SqlTransaction& transaction, const ClusterRow& cluster,
     row_.match.owns_id = false;
   }
   if (saved_row_) {
-    uploads_ = select_uploads(transaction_, row_);
+    uploads_ = std::move(select_uploads(transaction_, {match_id})[{match_id, row_.ordinal}]);
   }
 }
 
@@ -281,7 +379,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
     const MergedCopies after = merge_uploads(uploads_, row_.match.record);
     const bool has_new_content = !before.has_content_of(after);
     if (has_new_content || before.result.has_copy != after.result.has_copy) {
-      ++match.result_revision;
+      match.result_revision = after.make_revision(match.record.incarnation, match.result_revision);
       match.read_state |= has_new_content && was_read_while_incomplete() ? kUnreadParts : 0;
       set_acknowledged(match.is_acknowledged && !has_new_content);
       is_changed = true;
@@ -305,6 +403,9 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
     delete_live_time(transaction_, match.match_id, row_.ordinal);
   } else {
     refresh_live_time(transaction_, report, row_, cluster_.now);
+  }
+  if (is_changed && (!match.owns_id || may_be_abandoned_attempt(match))) {
+    transfer_id_from_abandoned_attempt(transaction_, match.match_id);
   }
   MatchReceipt receipt = make_receipt(row_, next_events.size());
   if (!row_.is_complete) {

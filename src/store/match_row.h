@@ -1,6 +1,9 @@
 // One incarnation of a match in the store: its row, its uploads and their pages.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "store/store.h"
 #include "store/store_schema.h"
 
@@ -16,6 +19,10 @@ struct MatchRow {
 };
 
 inline constexpr std::size_t kMaxListedMatches = 10'000;
+inline constexpr const char* kNoFreeSeats = "CAST(0 AS BIGINT)";
+inline constexpr const char* kFreeSeatQuery = R"(coalesce((
+    SELECT free_seat_count FROM tickwire_unfinished_matches AS unfinished
+    WHERE unfinished.match_id = tickwire_matches.match_id AND unfinished.ordinal = 0), 0))";
 
 // `clauses` follows "FROM tickwire_matches", and the SQL expression `free_seat_count` fills that
 // field.
@@ -27,12 +34,21 @@ std::vector<MatchRow> query_match_rows(SqlTransaction& transaction,
 template <class... Parameters>
 std::vector<MatchRow> select_match_rows(SqlTransaction& transaction, const std::string& clauses,
                                         const Parameters&... parameters) {
-  return query_match_rows(transaction, "CAST(0 AS BIGINT)", clauses,
+  return query_match_rows(transaction, kNoFreeSeats, clauses,
                           SqlTransaction::convert_parameters(parameters...));
 }
 
-// Needs no lock. Has no value unless the result is complete and unacknowledged.
-std::optional<StoredResult> read_complete_result(SqlTransaction& transaction, const MatchRow& row);
+// A match id and an ordinal.
+using RowKey = std::pair<std::string, std::size_t>;
+
+// These two take one round trip for up to kMaxReportsPerRequest ids, and no lock.
+// Returns the rows of all incarnations of `match_ids`.
+std::map<RowKey, MatchRow> select_rows_of_ids(SqlTransaction& transaction,
+                                              const std::set<std::string>& match_ids,
+                                              const std::string& free_seat_count = kNoFreeSeats);
+// Returns the results of those `rows` that are complete and unacknowledged.
+std::map<RowKey, StoredResult> read_complete_results(SqlTransaction& transaction,
+                                                     const std::map<RowKey, MatchRow>& rows);
 
 struct Upload {
   ResultCopy copy;
@@ -75,11 +91,10 @@ class LockedMatch {
   std::vector<Upload> uploads_;
 };
 
-// Returns the receipt for a `report` that changes at most the time at which its match was live, and
-// otherwise no value. Most reports are such repeats, and need no lock.
-std::optional<MatchReceipt> apply_repeated_report(SqlTransaction& transaction,
-                                                  const ClusterRow& cluster,
-                                                  const MatchReport& report);
+// Returns one receipt for each of `reports`. Most reports change at most the time at which their
+// match was live. Those share two statements, and their rows are locked only during the commit.
+std::vector<MatchReceipt> apply_reports(SqlTransaction& transaction, const ClusterRow& cluster,
+                                        std::span<const MatchReport> reports);
 
 void delete_uploads(SqlTransaction& transaction, const std::string& match_id, std::size_t ordinal);
 void delete_live_time(SqlTransaction& transaction, const std::string& match_id,

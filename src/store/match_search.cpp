@@ -13,10 +13,6 @@ namespace {
 
 // Bounds the time of a page whose conditions each select many matches, but few together.
 constexpr std::size_t kMaxCandidateCount = 2500;
-constexpr std::size_t kIdsPerQuery = 50;
-constexpr const char* kFreeSeatQuery = R"(coalesce((
-    SELECT free_seat_count FROM tickwire_unfinished_matches AS unfinished
-    WHERE unfinished.match_id = tickwire_matches.match_id AND unfinished.ordinal = 0), 0))";
 constexpr std::string_view kMaxMatchId = "\xf4\x8f\xbf\xbf";  // The last character of UTF-8.
 
 std::set<std::string> list_search_keys(const MatchFilter& filter) {
@@ -97,22 +93,17 @@ std::vector<std::tuple<std::string>> intersect_sets(SqlTransaction& transaction,
   return transaction.execute_with<std::string>(sql + " ORDER BY match_id LIMIT $3", parameters);
 }
 
-// Every query has the same number of parameters, because a connection keeps each statement.
 std::vector<MatchRow> select_owner_rows(SqlTransaction& transaction,
                                         const std::vector<std::tuple<std::string>>& ids) {
+  std::set<std::string> match_ids;
+  for (const auto& [match_id] : ids) {
+    match_ids.insert(match_id);
+  }
   std::vector<MatchRow> rows;
-  for (std::size_t first = 0; first < ids.size(); first += kIdsPerQuery) {
-    std::vector<SqlParameter> parameters;
-    std::string placeholders;
-    for (std::size_t index = 0; index < kIdsPerQuery; ++index) {
-      parameters.emplace_back(std::get<0>(ids[std::min(first + index, ids.size() - 1)]));
-      placeholders += fmt::format("{}${}", index == 0 ? "" : ", ", index + 1);
+  for (auto& [key, row] : select_rows_of_ids(transaction, match_ids, kFreeSeatQuery)) {
+    if (row.match.owns_id) {
+      rows.push_back(std::move(row));
     }
-    std::ranges::move(query_match_rows(transaction, kFreeSeatQuery,
-                                       "WHERE match_id IN (" + placeholders +
-                                           ") AND ordinal = 0 ORDER BY match_id",
-                                       parameters),
-                      std::back_inserter(rows));
   }
   return rows;
 }

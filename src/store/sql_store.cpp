@@ -1,12 +1,12 @@
 #include "store/sql_store.h"
 
 #include <algorithm>
-#include <numeric>
 #include <set>
 
 #include "common/error.h"
 #include "match/event_log.h"
 #include "store/completion_feed.h"
+#include "store/match_pruning.h"
 #include "store/match_search.h"
 
 namespace tickwire {
@@ -129,27 +129,21 @@ class RequestHandler {
       return make_error(StatusCode::kInvalidArgument, "{} reports exceed the limit of {}",
                         reports.size(), kMaxReportsPerRequest);
     }
-    // All transactions lock their ids in ascending order, to avoid deadlocks.
-    std::vector<std::size_t> indices(reports.size());
-    std::iota(indices.begin(), indices.end(), 0);
-    std::ranges::sort(indices, {}, [&](const std::size_t& index) {
-      return std::tie(reports[index].match_id, index);
-    });
-    std::vector<MatchReceipt> receipts(reports.size());
-    for (const std::size_t index : indices) {
-      const MatchReport& report = reports[index];
+    for (const MatchReport& report : reports) {
       TICKWIRE_RETURN_IF_ERROR(validate_report(report));
-      const auto receipt = apply_repeated_report(transaction_, cluster_, report);
-      receipts[index] = receipt ? *receipt : lock_match(report).apply_report(report);
-      receipts[index].recovery_time = cluster_.is_recovering ? cluster_.recovery_time : WallTime();
+    }
+    std::vector<MatchReceipt> receipts = apply_reports(transaction_, cluster_, reports);
+    for (MatchReceipt& receipt : receipts) {
+      receipt.recovery_time = cluster_.is_recovering ? cluster_.recovery_time : WallTime();
     }
     return {std::move(receipts)};
   }
 
   Response operator()(const StoreUploadCopy& request) {
     TICKWIRE_RETURN_IF_ERROR(validate_upload(request));
-    return {lock_match(request.report)
-                .apply_report(request.report, request.first_event, request.pages)};
+    const MatchReport& report = request.report;
+    LockedMatch match(transaction_, cluster_, report.match_id, report.record.incarnation);
+    return {match.apply_report(report, request.first_event, request.pages)};
   }
 
   Response operator()(const StoreFinishReconciliation& request) {
@@ -205,15 +199,27 @@ class RequestHandler {
   Response operator()(const StoreListStaleMatches& request) {
     const std::size_t limit = std::clamp<std::size_t>(request.limit, 1, kMaxListedMatches);
     const WallTime max_live_time = cluster_.now - request.min_age;
-    const auto ids = transaction_.execute<std::string>(
-        R"(SELECT DISTINCT match_id FROM tickwire_unfinished_matches
-           WHERE match_id > $1 AND live_time <= $2 ORDER BY match_id LIMIT $3)",
+    // The subquery selects whole ids.
+    const auto keys = transaction_.execute<std::string, std::size_t>(
+        R"(SELECT match_id, ordinal FROM tickwire_unfinished_matches
+           WHERE match_id > $1 AND live_time <= $2 AND match_id <= (SELECT max(match_id) FROM (
+             SELECT DISTINCT match_id FROM tickwire_unfinished_matches
+             WHERE match_id > $1 AND live_time <= $2 ORDER BY match_id LIMIT $3) AS ids)
+           ORDER BY match_id, ordinal)",
         request.after_match_id, max_live_time, limit + 1);
-    StoredMatches page{.matches = {}, .has_more = ids.size() > limit};
-    for (const auto& [match_id] : std::span(ids).first(std::min(ids.size(), limit))) {
-      append_matches(page, R"(JOIN tickwire_unfinished_matches USING (match_id, ordinal)
-                              WHERE match_id = $1 AND live_time <= $2 ORDER BY ordinal)",
-                     match_id, max_live_time);
+    std::set<std::string> match_ids;
+    for (const auto& [match_id, ordinal] : keys) {
+      match_ids.insert(match_id);
+    }
+    StoredMatches page{.matches = {}, .has_more = match_ids.size() > limit};
+    if (page.has_more) {
+      match_ids.erase(std::prev(match_ids.end()));
+    }
+    std::map<RowKey, MatchRow> rows = select_rows_of_ids(transaction_, match_ids);
+    for (const auto& [match_id, ordinal] : keys) {
+      if (auto row = rows.extract({match_id, ordinal}); row && !row.mapped().has_final_record()) {
+        page.matches.push_back(std::move(row.mapped().match));
+      }
     }
     return {std::move(page)};
   }
@@ -231,32 +237,8 @@ class RequestHandler {
 
   Response operator()(const StorePrune& request) {
     const WallTime watermark = cluster_.now - request.min_age;
-    // The incarnations of an id are deleted together, so that an id with a row has an owner.
-    const std::string is_prunable = R"(NOT EXISTS (
-        SELECT 1 FROM tickwire_matches AS other
-        LEFT JOIN tickwire_unfinished_matches USING (match_id, ordinal)
-        WHERE other.match_id = tickwire_matches.match_id
-          AND (other.acknowledgement_time NOT BETWEEN 1 AND $1 - 1 OR live_time >= $1)))";
     const std::size_t limit = std::clamp<std::size_t>(request.limit, 1, kMaxListedMatches);
-    const auto ids = transaction_.execute<std::string>(
-        R"(SELECT match_id FROM tickwire_matches
-           WHERE acknowledgement_time > 0 AND acknowledgement_time < $1 AND )" +
-            is_prunable + " ORDER BY acknowledgement_time LIMIT $2",
-        watermark, limit);
-    PruneProgress progress{.has_more = ids.size() == limit};
-    for (const auto& [match_id] : std::set(ids.begin(), ids.end())) {
-      transaction_.enqueue("SELECT tickwire_lock($1)", match_id);
-      const std::vector<MatchRow> rows =
-          select_match_rows(transaction_, "WHERE match_id = $1 AND ordinal = 0", match_id);
-      const auto ordinals =
-          transaction_.execute("DELETE FROM tickwire_matches WHERE match_id = $2 AND " +
-                                   is_prunable + " RETURNING ordinal",
-                               watermark, match_id);
-      progress.match_count += ordinals.size();
-      if (!ordinals.empty() && !rows.empty()) {
-        update_search_keys(transaction_, &rows.front(), nullptr);
-      }
-    }
+    PruneProgress progress = prune_matches(transaction_, watermark, limit);
     progress.has_more |= prune_feed_heads(transaction_, watermark, limit);
     transaction_.enqueue("DELETE FROM tickwire_nodes WHERE heartbeat_time <= $1",
                          cluster_.now - kNodeRetention);
@@ -290,18 +272,6 @@ class RequestHandler {
   }
 
  private:
-  template <class... Parameters>
-  void append_matches(StoredMatches& page, const std::string& clauses,
-                      const Parameters&... parameters) {
-    for (MatchRow& row : select_match_rows(transaction_, clauses, parameters...)) {
-      page.matches.push_back(std::move(row.match));
-    }
-  }
-
-  LockedMatch lock_match(const MatchReport& report) {
-    return {transaction_, cluster_, report.match_id, report.record.incarnation};
-  }
-
   SqlTransaction& transaction_;
   ClusterRow cluster_;
 };

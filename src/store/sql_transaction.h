@@ -26,8 +26,12 @@ class SqlTransaction {
   // For a statement whose rows are not needed. Its error may appear only at a later statement.
   template <class... Parameters>
   void enqueue(const std::string& sql, const Parameters&... parameters) {
+    enqueue_with(sql, convert_parameters(parameters...));
+  }
+
+  void enqueue_with(const std::string& sql, std::span<const SqlParameter> values) {
     if (status_.is_ok()) {
-      status_ = connection_.enqueue(sql, convert_parameters(parameters...));
+      status_ = connection_.enqueue(sql, values);
     }
   }
 
@@ -70,6 +74,7 @@ class SqlTransaction {
     }
   }
   [[nodiscard]] const Status& get_status() const { return status_; }
+  [[nodiscard]] SqlDialect get_dialect() const { return connection_.get_dialect(); }
 
   // PostgreSQL can show a commit that no standby has, and a deposed primary still answers reads.
   // The log is replicated in order, so one replicated write confirms all that was read before it.

@@ -1,5 +1,7 @@
 #include "store/stored_result.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 namespace tickwire {
@@ -133,6 +135,17 @@ bool MergedCopies::has_content_of(const MergedCopies& later) const {
   };
   return get_content(result) == get_content(later.result) &&
          (term == later.term || saved_event_count >= result.event_count);
+}
+
+std::uint64_t MergedCopies::make_revision(Incarnation incarnation,
+                                          std::uint64_t previous_revision) const {
+  constexpr int kHashBitCount = 32;  // A revision stays below 2^53, and so is exact in JavaScript.
+  Bytes content;
+  ByteWriter writer(content);
+  write_values(writer, incarnation, term, result.is_over, result.result, result.event_count,
+               result.missing_events);
+  const auto hash = static_cast<std::uint32_t>(XXH3_64bits(content.data(), content.size()));
+  return ((previous_revision >> kHashBitCount) + 1) << kHashBitCount | hash;
 }
 
 MergedCopies merge_copies(const MatchConfig& record, std::span<const ResultCopy> copies) {

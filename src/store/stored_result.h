@@ -74,6 +74,10 @@ struct MergedCopies {
 
   // True if a backend that has read this result would learn nothing from `later`.
   [[nodiscard]] bool has_content_of(const MergedCopies& later) const;
+  // Returns the result_revision of this content, which exceeds `previous_revision`. A restore of
+  // the store repeats the count of changes, so the low bits are a hash of the content.
+  [[nodiscard]] std::uint64_t make_revision(Incarnation incarnation,
+                                            std::uint64_t previous_revision) const;
 };
 
 // `record` is the match's newest. The result does not depend on the order of `copies`.

@@ -66,8 +66,11 @@ bool run_fault_command(Simulation& simulation, std::string_view command) {
 
 }  // namespace
 
-const FaultCommandHandlers tickwire_fault_command_handlers{
-    .run_backend_command = run_event_storm_command, .run_player_command = run_fault_command};
+void install_fault_commands() {
+  static constexpr FaultCommandHandlers kHandlers{.run_backend_command = run_event_storm_command,
+                                                  .run_player_command = run_fault_command};
+  fault_command_handlers = &kHandlers;
+}
 
 std::string make_event_storm_command(std::size_t event_count) {
   return std::string(kEventStormPrefix) + std::to_string(event_count);

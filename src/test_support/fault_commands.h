@@ -10,6 +10,9 @@
 
 namespace tickwire {
 
+// Until this call, the process refuses a match with `allows_fault_injection`. Thread-safe.
+void install_fault_commands();
+
 inline constexpr std::size_t kInjectedEventBytes = 16;
 
 // Returns a backend command that emits `event_count` events to everyone in one tick. Events past

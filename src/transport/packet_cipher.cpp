@@ -22,11 +22,12 @@ constexpr HeaderFormat get_header_format(Side sender) {
 
 constexpr Side get_peer(Side side) { return side == Side::kClient ? Side::kServer : Side::kClient; }
 
-Secret derive_traffic_key(const SessionKeys& keys, ReplicaId replica, Side sender) {
-  const std::array context{keys.nonce, replica};
+Secret derive_traffic_key(const SessionKeys& keys, ReplicaId replica, Side sender,
+                          std::size_t path_index) {
+  const std::array<std::uint64_t, 3> context{keys.nonce, replica, path_index};
   return derive_secret(keys.session_secret,
                        sender == Side::kClient ? "tickwire 1 client" : "tickwire 1 server",
-                       std::as_bytes(std::span(context)));
+                       std::as_bytes(std::span(context).first(path_index == 0 ? 2 : 3)));
 }
 
 }  // namespace
@@ -49,11 +50,18 @@ std::optional<ConnectionId> peek_connection_id(ByteSpan datagram) {
   return ByteReader(datagram.subspan(1)).read_fixed<ConnectionId>();
 }
 
-PacketCipher::PacketCipher(const SessionKeys& keys, ReplicaId replica, Side side)
-    : send_cipher_(derive_traffic_key(keys, replica, side)),
-      receive_cipher_(derive_traffic_key(keys, replica, get_peer(side))),
+PacketCipher::PacketCipher(const SessionKeys& keys, ReplicaId replica, Side side,
+                           std::size_t path_index)
+    : send_cipher_(derive_traffic_key(keys, replica, side, path_index)),
+      receive_cipher_(derive_traffic_key(keys, replica, get_peer(side), path_index)),
       connection_id_(make_connection_id(keys.token_id, replica)),
-      side_(side) {}
+      side_(side) {
+  select_path(path_index);
+}
+
+void PacketCipher::select_path(std::size_t path_index) {
+  path_flag_ = path_index == 0 ? std::byte{} : kSecondPathFlag;
+}
 
 std::size_t PacketCipher::get_datagram_size(std::size_t body_size) const {
   return get_header_format(side_).size + body_size + kAeadTagBytes;
@@ -65,7 +73,7 @@ std::span<std::byte> PacketCipher::get_body(std::span<std::byte> datagram) const
 
 void PacketCipher::seal(PacketType type, std::span<std::byte> datagram) {
   const HeaderFormat header = get_header_format(side_);
-  datagram[0] = static_cast<std::byte>(type);
+  datagram[0] = static_cast<std::byte>(type) | path_flag_;
   if (side_ == Side::kClient) {
     std::memcpy(&datagram[1], &connection_id_, sizeof connection_id_);
   }

@@ -44,13 +44,16 @@ struct OpenedPacket {
   ByteSpan body;
 };
 
-// At most one PacketCipher may ever exist for a (`keys`, `replica`, `side`): a second would repeat
-// its nonces.
+// At most one PacketCipher may ever exist for a (`keys`, `replica`, `side`, `path_index`): a second
+// would repeat its nonces.
+//
+// Each downlink has a key and packet numbers of its own. Both uplinks use the cipher of path 0, so
+// that their packet numbers order all messages of the client.
 class PacketCipher {
  public:
   enum class Side : std::uint8_t { kClient, kServer };
 
-  PacketCipher(const SessionKeys& keys, ReplicaId replica, Side side);
+  PacketCipher(const SessionKeys& keys, ReplicaId replica, Side side, std::size_t path_index = 0);
 
   // Returns the size of the datagram that carries `body_size` bytes.
   [[nodiscard]] std::size_t get_datagram_size(std::size_t body_size) const;
@@ -69,6 +72,9 @@ class PacketCipher {
   // Returns a mask in which bit i is set if packet `number - 1 - i` was accepted.
   [[nodiscard]] std::uint16_t get_received_mask(PacketNumber number) const;
 
+  // Sets the path that the headers of the following datagrams name. The key stays the same.
+  void select_path(std::size_t path_index);
+
   void prefetch_for_seal() const { send_cipher_.prefetch(kMaxDatagramBytes); }
   void prefetch_for_open(std::size_t size) const { receive_cipher_.prefetch(size); }
 
@@ -79,6 +85,7 @@ class PacketCipher {
   Aead receive_cipher_;
   ConnectionId connection_id_;
   Side side_;
+  std::byte path_flag_{};
   PacketNumber next_number_ = 1;
   ReplayWindow replay_window_{1};
 };

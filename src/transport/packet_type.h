@@ -23,8 +23,20 @@ enum class PacketType : std::uint8_t {
   kPathProbe,
 };
 
+// Set in the first byte of a session's datagram that belongs to the client's second path.
+inline constexpr std::byte kSecondPathFlag{0x80};
+
+inline std::size_t get_path_index(ByteSpan datagram) {
+  return !datagram.empty() && datagram[0] >= kSecondPathFlag ? 1 : 0;
+}
+
 inline PacketType get_packet_type(ByteSpan datagram) {
-  return datagram.empty() ? PacketType::kInvalid : static_cast<PacketType>(datagram[0]);
+  if (datagram.empty()) {
+    return PacketType::kInvalid;
+  }
+  const auto type = static_cast<PacketType>(datagram[0] & ~kSecondPathFlag);
+  const bool is_of_session = type == PacketType::kClientData || type >= PacketType::kServerData;
+  return is_of_session || get_path_index(datagram) == 0 ? type : PacketType::kInvalid;
 }
 
 // True for exactly one datagram of each snapshot that a server sends.

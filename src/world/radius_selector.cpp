@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "world/pages.h"
+#include "world/view.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "world/radius_selector.cpp"
@@ -188,6 +189,7 @@ bool RadiusSelector::prepare(const World& world, const RelevanceRule& rule,
 }
 
 void RadiusSelector::select_view_objects(PlayerIndex viewer, MaskSpan mask) const {
+  viewer = get_view_source(*grid_.world, viewer);
   if (const std::optional<Point>& centre = grid_.centres[viewer]) {
     HWY_DYNAMIC_DISPATCH(select_on_grid)(grid_, *centre, mask);
   } else {

@@ -16,7 +16,8 @@ bool is_visible(const World& world, ObjectId id, Visibility visibility, PlayerIn
     case Visibility::kAll:
       return true;
     case Visibility::kOwner:
-      return world.get(id, *type.owner_field) == viewer + 1;
+      return world.get(id, *type.owner_field) ==
+             get_visible_owner(world.get_viewer(viewer), viewer) + 1;
     case Visibility::kGroup:
       return group != kNoGroup && world.get(id, *type.group_field) == group;
     case Visibility::kServer:
@@ -44,6 +45,7 @@ void copy_field(const World& world, const FieldInfo& field, PlayerIndex viewer, 
 
 void select_view_objects(const World& world, const RelevanceRule& rule, PlayerIndex viewer,
                          ObjectMask& mask) {
+  viewer = get_view_source(world, viewer);
   const std::span words = mask.get_words();
   std::ranges::fill(words, 0);
   rule.select_objects(world, viewer, mask);

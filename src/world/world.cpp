@@ -250,6 +250,14 @@ void World::fail_field_access(ObjectId id, Column column) const {
   throw std::logic_error(fmt::format("{}: {}", describe_column(get_schema(), column), cause));
 }
 
+Viewer Viewer::make_follower(PlayerIndex player, FollowOptions options) {
+  if (player >= kMaxPlayerCount + kMaxSpectatorCount) {
+    throw std::logic_error(fmt::format("player ({}) is no viewer index", player));
+  }
+  const int flags = kFollowerFlag | (options.shares_owner_fields ? kOwnerFieldsFlag : 0);
+  return {{.index = static_cast<std::uint16_t>(flags | player)}, options.group};
+}
+
 bool World::operator==(const World& other) const {
   return tick_ == other.tick_ && alive_ == other.alive_ && generations_ == other.generations_ &&
          words_ == other.words_ && viewers_ == other.viewers_;

@@ -255,5 +255,24 @@ TEST_F(ConnectionTest, SpectatorCommandIsAppliedOnceAcrossAFailover) {
   EXPECT_EQ(echo_count, 1);
 }
 
+TEST_F(ConnectionTest, SecondPathRepeatsEachDatagramWhileItIsEnabled) {
+  connect();
+  ASSERT_GT(play(1s), 0U);
+  EXPECT_EQ(tw_client_set_second_interface(player.client, "lo"), TW_FAILED_PRECONDITION);
+  for (const int is_enabled : {1, 0}) {
+    player.require(tw_client_set_second_path_enabled(player.client, is_enabled));
+    cluster.run_for(50ms);
+    player.receive(cluster.now);
+    std::array<int, 2> counts{};
+    tw_datagram datagram{};
+    std::uint32_t path_index = 0;
+    while (tw_client_poll_path_datagram(player.client, &datagram, &path_index) == TW_OK) {
+      ++counts.at(path_index);
+    }
+    EXPECT_GT(counts[0], 0);
+    EXPECT_EQ(counts[1], counts[0] * is_enabled);
+  }
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -52,6 +52,10 @@ TEST_F(CApiDemoTest, KillCamIsReadWithTheFunctionsOfALiveClient) {
   tw_demo_info info{};
   ASSERT_EQ(tw_demo_get_info(demo, &info), TW_OK);
   EXPECT_EQ(info.avatar.index, player.get_state().avatar.index);
+  uint32_t followed_player = 0;
+  for (tw_client* const client : {demo, player.client}) {
+    EXPECT_EQ(tw_world_get_followed_player(client, TW_WORLD_VIEW, &followed_player), TW_NOT_FOUND);
+  }
 
   float fraction = 0;
   ASSERT_EQ(tw_demo_seek(demo, static_cast<double>(info.last_tick) - 0.5, &fraction), TW_OK);

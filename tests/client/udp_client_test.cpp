@@ -2,13 +2,14 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <net/if.h>
 #include <sys/resource.h>
 
 #include <filesystem>
 #include <set>
+#include <thread>
 
 #include "runtime/network/udp_socket.h"
-#include "support/known_failure.h"
 #include "support/player_network.h"
 
 namespace tickwire {
@@ -46,6 +47,8 @@ class UdpClientTest : public testing::TestWithParam<const char*> {
     };
   }
 
+  void TearDown() override { EXPECT_TRUE(IsSkipped() || wait_until_client_sockets_close()); }
+
   // The cluster's clock advances first, so that a pause of the test cannot shorten a round trip.
   void serve() {
     const std::span<const ReceivedDatagram> datagrams = received.receive(socket);
@@ -82,6 +85,17 @@ class UdpClientTest : public testing::TestWithParam<const char*> {
                     client.get_state() == ConnectionState::kDisconnected;
            }) &&
            udp_client.get_client().get_acknowledged_sequence() >= target;
+  }
+
+  // A thread keeps the sockets of a destroyed client open until it has sent the closing messages.
+  [[nodiscard]] bool wait_until_client_sockets_close() const {
+    const auto are_closed = [&] {
+      return std::ranges::includes(initial_descriptors, list_descriptors());
+    };
+    while (!are_closed() && read_monotonic_clock() < start_time + 1min) {
+      std::this_thread::sleep_for(5ms);
+    }
+    return are_closed();
   }
 
   // Returns the one descriptor that has been opened since `initial_descriptors` was set.
@@ -123,6 +137,7 @@ TEST_P(UdpClientTest, ReleasesItsSeatIfTheFirstClosingDatagramsAreLost) {
   ASSERT_TRUE(play_ten_inputs(*client));
   serve();
   client.reset();
+  ASSERT_TRUE(wait_until_client_sockets_close());
   const std::span<const ReceivedDatagram> datagrams = received.receive(socket);
   ASSERT_GE(datagrams.size(), 5U);
   cluster.get_primary().gateway.handle_datagrams(datagrams.last(1), cluster.now);
@@ -161,7 +176,7 @@ TEST_P(UdpClientTest, ChildProcessesInheritNothingAndNoDescriptorLeaks) {
     ASSERT_TRUE(play_ten_inputs(client));
     EXPECT_EQ(fcntl(find_client_descriptor(), F_GETFD), FD_CLOEXEC);
   }
-  EXPECT_EQ(list_descriptors(), initial_descriptors);
+  EXPECT_TRUE(wait_until_client_sockets_close());
 }
 
 // After a suspend, sends fail with EPIPE. The default action of SIGPIPE would end this process.
@@ -237,11 +252,8 @@ TEST_P(UdpClientTest, AnInvalidLinkIsRefused) {
               testing::HasSubstr("loss_percent"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Ipv4AndIpv6, UdpClientTest, testing::Values("127.0.0.1:1", "[::1]:1"));
-
-class UdpClientKnownIssueTest : public UdpClientTest {};
-
-TEST_P(UdpClientKnownIssueTest, ReleasesItsSeatIfItIsDestroyedDuringAnOutage) {
+// Loses what the destructor itself sends.
+TEST_P(UdpClientTest, ReleasesItsSeatIfItIsDestroyedDuringAnOutage) {
   std::optional<UdpClient> client = *UdpClient::connect(options, token);
   ASSERT_TRUE(play_ten_inputs(*client));
   serve();
@@ -251,13 +263,39 @@ TEST_P(UdpClientKnownIssueTest, ReleasesItsSeatIfItIsDestroyedDuringAnOutage) {
     lost_count += count;
   }
   ASSERT_GT(lost_count, 0U);
-  const TimePoint end_time = read_monotonic_clock() + 200ms;
-  ASSERT_TRUE(serve_until([&] { return read_monotonic_clock() > end_time; }));
-  test::expect_known_failure(
-      [&] { EXPECT_EQ(cluster.get_match().get_seat_table().count_players(), 0U); });
+  ASSERT_TRUE(serve_until([&] { return list_descriptors() == initial_descriptors; }));
+  serve();
+  cluster.run_for(100ms);
+  EXPECT_EQ(cluster.get_match().get_seat_table().count_players(), 0U);
 }
 
-INSTANTIATE_TEST_SUITE_P(Ipv4, UdpClientKnownIssueTest, testing::Values("127.0.0.1:1"));
+TEST_P(UdpClientTest, PlaysThroughTheSecondInterfaceWhenNothingReachesTheFirst) {
+  UdpClient client = *UdpClient::connect(options, token, test::make_clean_link(20));
+  ASSERT_TRUE(play_ten_inputs(client));
+  unreachable_address = client_address;
+  const int first_descriptor = find_client_descriptor();
+  ASSERT_TRUE(client.set_second_interface("lo").is_ok());
+  EXPECT_TRUE(play_ten_inputs(client));
+  EXPECT_NE(client_address, unreachable_address);
+  initial_descriptors.insert(first_descriptor);
+  // QEMU's user mode can read only integer options, so not the interface's name.
+  unsigned interface_index = 0;
+  socklen_t size = sizeof interface_index;
+  ASSERT_EQ(
+      getsockopt(find_client_descriptor(), SOL_SOCKET, SO_BINDTOIFINDEX, &interface_index, &size),
+      0);
+  EXPECT_EQ(interface_index, if_nametoindex("lo"));
+}
+
+TEST_P(UdpClientTest, AnUnknownSecondInterfaceIsAnError) {
+  UdpClient client = *UdpClient::connect(options, token);
+  for (const char* const name : {"missing0", "name-of-more-than-15-bytes"}) {
+    EXPECT_THAT(client.set_second_interface(name).get_message(), testing::HasSubstr(name));
+  }
+  EXPECT_TRUE(play_ten_inputs(client));
+}
+
+INSTANTIATE_TEST_SUITE_P(Ipv4AndIpv6, UdpClientTest, testing::Values("127.0.0.1:1", "[::1]:1"));
 
 }  // namespace
 }  // namespace tickwire

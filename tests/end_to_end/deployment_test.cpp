@@ -75,6 +75,11 @@ TEST_F(DeploymentTest, UnitRestartsWithoutALimitAndMayWriteToAnyDataDirectory) {
   EXPECT_THAT(unit, HasSubstr("\nStateDirectory=%N\n"));
 }
 
+// libpq accepts ENOENT for its optional client certificate, but not EACCES.
+TEST_F(DeploymentTest, UnitHidesHomeDirectoriesWithoutDenyingAccess) {
+  EXPECT_THAT(read_source_file("deploy/tickwire.service"), HasSubstr("\nProtectHome=tmpfs\n"));
+}
+
 TEST_F(DeploymentTest, UnitDoesNotKillANodeThatUploadsResults) {
   EXPECT_THAT(read_source_file("deploy/tickwire.service"),
               HasSubstr("\nTimeoutStopSec=infinity\n"));

@@ -118,6 +118,15 @@ TEST_F(ServerApiTest, VisibleObjectsSurviveAFailoverButNotTheirViewer) {
   EXPECT_THAT(list_secrets(), testing::IsEmpty());
 }
 
+TEST_F(ServerApiTest, FollowerGetsTheVisibleObjectsOfASeatWithoutAClient) {
+  start_probe();
+  send_command("show-1");
+  send_command("follow");
+  EXPECT_TRUE(play_until([&] { return list_secrets() == std::vector{1.5F}; }));
+  EXPECT_EQ(get_client().get_view().get_viewer(0).get_followed_player(), 3);
+  EXPECT_TRUE(get_client().get_avatar().is_null());
+}
+
 TEST_F(ServerApiTest, MisuseNamesTheArgumentAndLeavesTheMatchRunning) {
   start_probe();
   EXPECT_THAT(split_text(send_command("misuse"), '\n'),

@@ -19,6 +19,9 @@ class OpenApiTest : public ClusterTest {
     if (const std::size_t offset = call.url.find("{match_id}"); offset != std::string::npos) {
       call.url.replace(offset, std::string_view("{match_id}").size(), match_id);
     }
+    if (path.starts_with("/v1/broadcasts/")) {
+      call.url = get_url(node_index) + segment_path;
+    }
     for (const Json& scheme : document[pointer]["security"]) {
       const ApiCredentials credentials = cluster->get_api_client_options().credentials;
       call.headers = {"Authorization: Bearer " +
@@ -107,6 +110,7 @@ class OpenApiTest : public ClusterTest {
   std::vector<std::size_t> response_indices;  // In `samples`.
   std::size_t node_index = 0;
   std::string match_id = "m";
+  std::string segment_path;
 };
 
 TEST_F(OpenApiTest, ListsEveryControlRouteWithItsFieldsAndDefaults) {
@@ -133,6 +137,7 @@ TEST_F(OpenApiTest, DescribesTheWholeLifeOfAMatchAndANode) {
   call_operation("getMatch", 404);
   const Json spec{{"match_id", "m"},
                   {"player_capacity", 4},
+                  {"broadcast", {{"delay_s", 0}, {"view_rate", 10}}},
                   {"parameters", {{"ball_count", 3}}},
                   {"labels", {{"mode", "duel"}}}};
   EXPECT_EQ(call_operation("createMatch", 200, spec)["standbys"].size(), 2);
@@ -163,8 +168,10 @@ TEST_F(OpenApiTest, DescribesTheWholeLifeOfAMatchAndANode) {
   call_operation("kickPlayer", 200, {{"player_id", "p"}});
   EXPECT_EQ(player.wait_for_disconnect(), DisconnectReason::kKicked);
   call_operation("getResult", 409);
+  segment_path = call_operation("issueBroadcastPath", 200).value("path", "") + "latest";
   call_operation("endMatch", 200);
   node_index = 2;
+  call_operation("getBroadcastSegment", 200);
   EXPECT_THAT(call_operation("getResult", 200).value("result", ""),
               testing::StartsWith("joins=1 "));
   EXPECT_EQ(

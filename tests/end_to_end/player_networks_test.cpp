@@ -96,11 +96,11 @@ exec {1} "$@" --config {0}.$port
                     number, family));
   }
 
-  const TestPlayer& add_player(int number) {
+  const TestPlayer& add_player(int number, const std::string& second_interface = {}) {
     const std::string token = issue_token(0, "m", fmt::format("player-{}", number));
     const NetworkNamespaceScope scope(
         open_network_namespace(fmt::format("/run/netns/n{}", number)));
-    return players_.emplace_back(token);
+    return players_.emplace_back(token, second_interface);
   }
 
   void expect_progress(std::string_view stage) const {
@@ -184,6 +184,32 @@ TEST_F(PlayerNetworksTest, PlayersWithoutUdpPlayThroughFailoversAndReturnToUdp) 
   ASSERT_TRUE(wait_for_transport(/*is_websocket=*/false));
   run_script("ip -n n1 rule add ipproto tcp blackhole; ip -6 -n n2 rule add ipproto tcp blackhole");
   expect_progress("over UDP again");
+}
+
+TEST_F(PlayerNetworksTest, PlayerWithTwoInterfacesPlaysThroughFailoversWithEitherAlone) {
+  if (!enter_private_network()) {
+    return;
+  }
+  start_servers();
+  add_network(1);
+  enable_ipv4(1);
+  // The second interface has only the other IP family, and no WebSocket can replace either path.
+  run_script(
+      "ip link add cell type veth peer name wwan0 netns n1; ip link set cell gso_max_segs 1 up\n"
+      "ip -n n1 link set wwan0 up; ip address add fd00:9::1/64 dev cell nodad\n"
+      "ip -n n1 address add fd00:9::2/64 dev wwan0 nodad\n"
+      "ip -n n1 rule add ipproto tcp blackhole; ip -6 -n n1 rule add ipproto tcp blackhole\n"
+      "ip -n n1 route add default via fd00:9::1 table 9; ip -6 -n n1 rule add oif wwan0 table 9\n"
+      "ip -n n1 route add default via fe80::1 dev eth0");
+  add_player(1, "wwan0");
+  expect_progress("after the join");
+  fail_over();
+  run_script("ip route add blackhole 10.0.1.2");
+  expect_progress("without the first downlink");
+  fail_over();
+  run_script("ip route del blackhole 10.0.1.2; ip route add blackhole fd00:9::2");
+  expect_progress("without the second downlink");
+  fail_over();
 }
 
 TEST_F(PlayerNetworksTest, PlayersChangeTheirIpFamilyDuringAMatch) {

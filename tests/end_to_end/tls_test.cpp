@@ -50,9 +50,9 @@ class TlsTest : public DirectoryTest {
             port, store.url));
   }
 
-  void start_node() {
-    node = *ChildProcess::start(
-        {{kTestServer, "node", "--config", get_path("node.toml")}, get_path("node.log")});
+  void start_node(std::vector<std::string> arguments = {}) {
+    arguments.insert(arguments.begin(), {kTestServer, "node", "--config", get_path("node.toml")});
+    node = *ChildProcess::start({arguments, get_path("node.log")});
     ASSERT_TRUE(wait_until([&] { return is_ready("ca"); })) << *read_file(get_path("node.log"));
   }
 
@@ -129,6 +129,31 @@ TEST_F(TlsTest, ReloadTakesARenewedCertificateAndSurvivesABrokenOne) {
   create_certificate("api", "other-ca");
   node->send_signal(SIGHUP);
   EXPECT_TRUE(wait_until([&] { return is_ready("other-ca"); }));
+}
+
+TEST_F(TlsTest, WebSocketPortHasACertificateOfItsOwnThatAReloadRenews) {
+  create_certificate("players", "ca");
+  const std::string address = fmt::format("127.0.0.1:{}", *ports.reserve_ports(1));
+  std::vector<std::string> arguments{
+      "--threads=1", "--client-bind=" + address,
+      "--client-certificate-file=" + get_path("players.pem").string(),
+      "--client-key-file=" + get_path("players.key").string()};
+  start_node(arguments);
+  // The gateway answers a request without an upgrade with 400.
+  const auto is_verified = [&](const std::string& authority) {
+    return HttpClient({get_path(authority + ".pem")})
+               .call({.url = "https://" + address})
+               .status_code == 400;
+  };
+  EXPECT_TRUE(is_verified("ca"));
+  EXPECT_FALSE(is_verified("other-ca"));
+  create_certificate("players", "other-ca");
+  node->send_signal(SIGHUP);
+  EXPECT_TRUE(wait_until([&] { return is_verified("other-ca"); }));
+
+  arguments.back() = "--client-key-file=" + get_path("api.key").string();
+  arguments.insert(arguments.begin(), {kTestServer, "doctor", "--config", get_path("node.toml")});
+  EXPECT_THAT(run_command(arguments), exits_with(1, "client.key_file are not a matching pair"));
 }
 
 TEST_F(TlsTest, UnfinishedHandshakeUsesNoCpuTime) {

@@ -109,7 +109,8 @@ void read_journal(FuzzedDataProvider& input) {
   std::vector<const ReplicaLog*> logs;
   logs.reserve(index.logs.size());
   for (const ReplicaLog& log : index.logs) {
-    check(log.frames.size() == log.last_tick - log.seed.tick, "a log must have no gap");
+    check(log.frames.size() == log.last_tick - log.initial_checkpoint.tick,
+          "a log must have no gap");
     logs.push_back(&log);
   }
   if (!logs.empty()) {

@@ -81,7 +81,7 @@ void run_step(FuzzedDataProvider& input, ReplicaCluster& cluster, int& message_c
 void fuzz_replicas(FuzzedDataProvider& input) {
   ReplicaCluster cluster({.machine_count = kMachineCount,
                           .standby_count = input.ConsumeIntegralInRange(1, 2),
-                          .seed_padding_bytes = 1500});
+                          .checkpoint_padding_bytes = 1500});
   cluster.checks_invariants = false;
   int message_countdown = 0;
   cluster.message_hook = [&](const auto& /*sender*/, const auto& /*destination*/, Bytes& message) {

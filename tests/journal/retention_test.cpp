@@ -55,7 +55,7 @@ TEST_F(RetentionTest, FinishedMatchIsKeptUntilTheQuotaIsReached) {
   ASSERT_TRUE(node.commit());
   const JournalIndex index = scan_journal(node.get_disk());
   ASSERT_EQ(index.logs.size(), 1U);
-  EXPECT_EQ(index.logs[0].seed.tick, 50U);
+  EXPECT_EQ(index.logs[0].initial_checkpoint.tick, 50U);
   EXPECT_EQ(index.logs[0].last_tick, 350U);
 }
 

@@ -5,36 +5,26 @@
 namespace tickwire {
 namespace {
 
-constexpr int kTickRate = 60;
-constexpr Tick kRetentionTickCount = kMinCommandIdRetention.count() * kTickRate;
-
 Frame make_command_frame(Tick tick) {
   return {.tick = tick,
           .backend_commands = {"buy"},
           .command_receipts = {{std::to_string(tick), std::string(kMaxCommandReplyBytes, 'r')}}};
 }
 
-TEST(CommandTableTest, SmallTableKeepsOldIds) {
-  CommandTable table(kTickRate);
-  table.record_frame(make_command_frame(1));
-  table.record_frame({.tick = 100 * kRetentionTickCount});
-  EXPECT_NE(table.find_record("1"), nullptr);
-}
-
-TEST(CommandTableTest, FullTableEvictsItsOldestIdOnlyAfterTheRetention) {
-  CommandTable table(kTickRate);
-  for (Tick tick = 1; !table.is_full(); ++tick) {
-    table.record_frame(make_command_frame(tick));
+TEST(CommandTableTest, FullTableKeepsEveryIdForTheWholeMatch) {
+  CommandTable table;
+  Tick last_tick = 0;
+  while (!table.is_full()) {
+    table.record_frame(make_command_frame(++last_tick));
   }
-  table.record_frame({.tick = kRetentionTickCount});
+  constexpr Tick kTicksPerDay = 24 * 3600 * 60;
+  table.record_frame({.tick = kTicksPerDay});
   EXPECT_TRUE(table.is_full());
-  EXPECT_NE(table.find_record("1"), nullptr);
-
-  table.record_frame({.tick = kRetentionTickCount + 10});
-  EXPECT_FALSE(table.is_full());
-  EXPECT_EQ(table.find_record("1"), nullptr);
-  ASSERT_NE(table.find_record("2"), nullptr);
-  EXPECT_EQ(table.find_record("2")->tick, 2U);
+  for (Tick tick = 1; tick <= last_tick; ++tick) {
+    const CommandRecord* const record = table.find_record(std::to_string(tick));
+    ASSERT_NE(record, nullptr);
+    EXPECT_EQ(record->tick, tick);
+  }
 }
 
 }  // namespace

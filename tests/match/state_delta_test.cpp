@@ -4,6 +4,7 @@
 #include "match/private_state.h"
 #include "match/world_delta.h"
 #include "support/random_world.h"
+#include "support/simd_targets.h"
 #include "tickwire/game.h"
 
 namespace tickwire {
@@ -30,6 +31,28 @@ TEST(WorldDeltaTest, ReproducesEveryTickOfRandomWorlds) {
       ASSERT_EQ(WorldAccess::compute_hash(copy), WorldAccess::compute_hash(source.get_world()))
           << "seed " << seed << ", tick " << tick;
     }
+  }
+}
+
+TEST(WorldDeltaTest, EveryInstructionSetWritesAndAppliesTheSameBytes) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    RandomWorld source(seed);
+    const CodecPlan plan(source.get_world().share_layout());
+    source.step();
+    const World previous = source.get_world();
+    source.step();
+    Bytes expected_delta;
+    write_world_delta(plan, previous, source.get_world(), expected_delta);
+    for_each_simd_target([&] {
+      Bytes delta;
+      write_world_delta(plan, previous, source.get_world(), delta);
+      EXPECT_EQ(delta, expected_delta) << seed;
+      World copy = previous;
+      ASSERT_TRUE(apply_world_delta(plan, delta, copy)) << seed;
+      WorldAccess::set_tick(copy, source.get_world().get_tick());
+      WorldAccess::canonicalize(copy);
+      EXPECT_EQ(WorldAccess::compute_hash(copy), WorldAccess::compute_hash(source.get_world()));
+    });
   }
 }
 

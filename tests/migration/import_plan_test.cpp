@@ -116,6 +116,14 @@ TEST_F(MovedMatchTest, CopyThatMayBeOfAnEarlierMatchIsNotServed) {
   EXPECT_FALSE(is_copy_served());
 }
 
+TEST_F(ImportPlanTest, RunningMatchWithASavedEndIsEndedAtThatTick) {
+  dump.records["m"].config = make_record(MatchPhase::kRunning, 0);
+  add_copy(1, {1, 100});
+  const MatchConfig record = create_plan().at(0).report.record;
+  EXPECT_EQ(record.phase, MatchPhase::kEnded);
+  EXPECT_EQ(record.min_tick, 100);
+}
+
 TEST_F(ImportPlanTest, PublishedAbortStaysDespiteASavedEnd) {
   dump.records["m"].config = make_record(MatchPhase::kAborted, 0);
   add_copy(1, {1, 100});

@@ -104,6 +104,32 @@ TEST_P(ReplicatedCommandTest, KickInvalidatesOnlyEarlierTokensAcrossFailovers) {
   EXPECT_EQ(connect_with_token(later_token), DisconnectReason::kNone);
 }
 
+// The other standby saves the kick, and is then paused with the primary.
+TEST_F(BackendCommandTest, StandbyThatMissedAKickIssuesNoRevokedToken) {
+  start_match();
+  join_match({"m", "alice"});
+  const auto set_paused = [&](bool is_paused) {
+    get_node(match.primary).set_conditions({.is_paused = is_paused});
+    get_node(match.standbys.at(1)).set_conditions({.is_paused = is_paused});
+  };
+  get_node(match.standbys.at(0)).set_conditions({.blocks_cluster_input = true});
+  std::optional<Status> kick_status;
+  cluster->submit_request(backend_node, KickPlayerRequest{"m", "alice"},
+                          [&](const ControlResponse& response) { kick_status = response.status; });
+  cluster->run_for(60ms);
+  if (!kick_status) {
+    get_node(match.standbys.at(0)).set_conditions({});
+    ASSERT_TRUE(cluster->run_until([&] { return kick_status.has_value(); }, 100ms));
+  }
+  ASSERT_TRUE(kick_status->is_ok());
+  set_paused(true);
+  cluster->run_for(5ms);
+  get_node(match.standbys.at(0)).set_conditions({});
+  const std::string token = issue_token();
+  set_paused(false);
+  EXPECT_EQ(connect_with_token(token), DisconnectReason::kNone);
+}
+
 TEST_P(ReplicatedCommandTest, KickByTheGameInvalidatesEarlierTokens) {
   start_match(6, GetParam());
   cluster->run_for(3s);

@@ -48,6 +48,30 @@ struct PlanCase {
   std::optional<HandoverReason> expected_reason{};
 };
 
+TEST(CapacityPolicyTest, BacklogOverridesCostsThatPredictSpareCapacity) {
+  CapacityInput input = make_input(kLightGame, 11);
+  input.tick_backlog = 40ms;
+  EXPECT_EQ(plan_capacity(input).snapshot_rate_limit, kFullRate);
+  input.tick_backlog = 60ms;
+  const CapacityPlan plan = plan_capacity(input);
+  EXPECT_EQ(plan.snapshot_rate_limit, kMinSnapshotRate);
+  EXPECT_EQ(plan.handover_reason, kOverload);
+  EXPECT_EQ(plan.headroom.new_work, 0);
+  EXPECT_EQ(plan.headroom.seat, plan_capacity(make_input(kLightGame, 11)).headroom.seat);
+  EXPECT_GT(plan.headroom.seat, 0);
+  EXPECT_EQ(plan.headroom.replacement_standby, 0);
+  EXPECT_GT(plan.headroom.only_standby, 0);
+  EXPECT_LT(plan.max_encode_interval, 50ms);
+}
+
+TEST(CapacityPolicyTest, LongBacklogSkipsSnapshotsOnlyIfThatSavesTime) {
+  CapacityInput light_input = make_input(kLightGame, 11);
+  CapacityInput heavy_input = make_input(kHeavyGame, 5);
+  light_input.tick_backlog = heavy_input.tick_backlog = 1s;
+  EXPECT_EQ(plan_capacity(light_input).max_encode_interval, 100ms);
+  EXPECT_EQ(plan_capacity(heavy_input).max_encode_interval, 25ms);
+}
+
 TEST(CapacityPolicyTest, PlansRateAdmissionAndHandover) {
   const auto cases = std::to_array<PlanCase>({
       {.name = "idle"},

@@ -50,10 +50,10 @@ class ClientBacklogSeedTest : public ArchiveTest {
     return cluster->find_node(read_record().standbys.at(0).worker.node);
   }
 
-  std::size_t measure_seed_size() {
+  std::size_t measure_checkpoint_size() {
     SimulatedNode& node = replace_replica(match.standbys[0]);
     cluster->run_for(500ms);
-    return scan_journal(node.get_disk()).logs.at(0).seed_location.size;
+    return scan_journal(node.get_disk()).logs.at(0).checkpoint_location.size;
   }
 
   void throttle_nodes(double kbit_s) {
@@ -84,7 +84,7 @@ TEST_F(ClientBacklogSeedTest, ClientOutsideTheAudienceDoesNotEnlargeASeed) {
   join_match({"m", "alice"});
   send_commands("private", 10);
   cluster->run_for(200ms);
-  EXPECT_LT(measure_seed_size(), 400'000U);
+  EXPECT_LT(measure_checkpoint_size(), 400'000U);
 }
 
 TEST_F(ClientBacklogSeedTest, CrashedClientDoesNotEnlargeASeed) {
@@ -92,7 +92,7 @@ TEST_F(ClientBacklogSeedTest, CrashedClientDoesNotEnlargeASeed) {
   players.clear();
   send_commands("public", 10);
   cluster->run_for(4s);
-  EXPECT_LT(measure_seed_size(), 400'000U);
+  EXPECT_LT(measure_checkpoint_size(), 400'000U);
 }
 
 TEST_F(ClientBacklogSeedTest, BacklogOfALiveClientInASeedIsBounded) {
@@ -100,7 +100,7 @@ TEST_F(ClientBacklogSeedTest, BacklogOfALiveClientInASeedIsBounded) {
   cluster->find_node(match.primary.worker.node).set_conditions({.blocks_client_output = true});
   cluster->find_node(match.standbys[0].worker.node).set_conditions({.blocks_client_input = true});
   send_commands("public", 30);
-  EXPECT_LT(measure_seed_size(), 4'500'000U);
+  EXPECT_LT(measure_checkpoint_size(), 4'500'000U);
 }
 
 TEST_F(ClientBacklogSeedTest, QuietClientGetsEventsFromAPrimaryWithoutTheHistory) {

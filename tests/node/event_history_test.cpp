@@ -130,8 +130,8 @@ TEST_F(EventHistoryTest, EventsOutliveAllOriginalReplicasAndSeedsStaySmall) {
     cluster->run_for(200ms);
     const JournalIndex index = scan_journal(find_node(member).get_disk());
     ASSERT_EQ(index.logs.size(), 1U);
-    EXPECT_LT(index.logs[0].seed_location.size, 300'000U);
-    EXPECT_GT(index.logs[0].first_seed_event, live_events.size() * 3 / 4);
+    EXPECT_LT(index.logs[0].checkpoint_location.size, 300'000U);
+    EXPECT_GT(index.logs[0].first_checkpoint_event, live_events.size() * 3 / 4);
   }
   expect_complete_history();
 
@@ -429,7 +429,7 @@ TEST_F(EventHistoryTest, JournalAboveItsQuotaDropsOldFramesButNoEvent) {
     const JournalIndex index = scan_journal(find_node(member).get_disk());
     EXPECT_THAT(index.corruptions, testing::IsEmpty());
     ASSERT_EQ(index.logs.size(), 1U);
-    EXPECT_GT(index.logs[0].seed.tick, 1000U);
+    EXPECT_GT(index.logs[0].initial_checkpoint.tick, 1000U);
   }
   EXPECT_EQ(count_events(NodeEventKind::kStandbySeeded), 2);
   restart_cluster_after_power_loss();

@@ -125,6 +125,29 @@ TEST_F(EventPageTest, PageOfARunningMatchIsFullDespiteASlowAndDistantPrimary) {
   }
 }
 
+TEST_F(EventPageTest, LimitAboveTheDefaultReturnsAFullMatchInOnePage) {
+  start_match({});
+  for (int storm_index = 0; storm_index < 4; ++storm_index) {
+    play_events(3000);
+  }
+  const auto read_long_page = [&](std::size_t limit) {
+    return call<EventPage>(ReadEventsRequest{.match_id = "m", .limit = limit});
+  };
+  end_match();
+  const EventPage page = read_long_page(20'000);
+  ASSERT_EQ(page.events.size(), 12'000);
+  const std::vector last_events(page.events.end() - 1000, page.events.end());
+  EXPECT_TRUE(serialize(last_events) == serialize(read_page(11'001, node_index).events));
+  EXPECT_TRUE(page.is_last_page);
+  const EventPage partial_page = read_long_page(2500);
+  EXPECT_EQ(partial_page.events.size(), 2500);
+  EXPECT_EQ(partial_page.next_sequence, 2501);
+  EXPECT_FALSE(partial_page.is_last_page);
+  EXPECT_EQ(cluster->call_node(node_index, ReadEventsRequest{.match_id = "m", .limit = 20'001})
+                .status.get_code(),
+            StatusCode::kInvalidArgument);
+}
+
 TEST_F(EventPageTest, StandbyServesNoUnsavedEvent) {
   start_match({});
   const EventPage expected = play_events(kEventCount);

@@ -1,6 +1,5 @@
 // A game that crashes its process in create_match or restore.
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -23,12 +22,23 @@ class GameCrashTest : public ClusterTest {
     return count;
   }
 
-  MatchSummary get_summary() {
+  void expect_steady_ticks(Duration duration) {
+    Tick tick = 0;
+    for (Duration elapsed{}; elapsed < duration; elapsed += 250ms) {
+      cluster->run_for(250ms);
+      const Tick previous_tick = std::exchange(tick, get_status().progress.value().replicated_tick);
+      ASSERT_GT(tick, previous_tick) << "after " << to_seconds(elapsed) << " s";
+    }
+  }
+
+  MatchSummary get_summary() { return get_status().summary; }
+
+  MatchStatus get_status() {
     int index = 0;
     while (!cluster->get_node(index).is_running()) {
       ++index;
     }
-    return call<MatchStatus>(GetMatchRequest{"m"}, index).summary;
+    return call<MatchStatus>(GetMatchRequest{"m"}, index);
   }
 };
 
@@ -176,18 +186,30 @@ TEST_F(GameCrashTest, CrashOfACreationIsReportedByANodeThatKeepsRunning) {
       reporting_nodes, [&](int node_index) { return cluster->get_node(node_index).is_running(); }));
 }
 
-using FailedLoadKnownIssueTest = GameCrashTest;
-
-TEST_F(FailedLoadKnownIssueTest, MatchWhoseLastStandbyFindsNoSpareResumesOrIsAborted) {
+TEST_F(GameCrashTest, LastStandbyTakesOverAlthoughTheLevelCrashesInEveryNewLoad) {
   const MatchSummary match = create_match("m");
   set_all_conditions({.crashes_game_load = true});
   cluster->find_node(match.standbys[0].worker.node).kill();
   cluster->run_for(2s);
   cluster->find_node(match.primary.worker.node).kill();
-  cluster->run_for(12s);
-  const MatchSummary summary = get_summary();
-  expect_known_failure(
-      [&] { EXPECT_TRUE(summary.term > match.term || summary.phase == MatchPhase::kAborted); });
+  cluster->run_for(1s);
+  EXPECT_GT(get_summary().term, match.term);
+  expect_steady_ticks(12s);
+}
+
+TEST_F(GameCrashTest, PrimaryReplacesItsLastStandbyAlthoughTheLevelCrashesInEveryNewLoad) {
+  const MatchSummary match = create_match("m");
+  set_all_conditions({.crashes_game_load = true});
+  for (const ReplicaEndpoint& standby : match.standbys) {
+    cluster->find_node(standby.worker.node).kill();
+    cluster->run_for(2s);
+  }
+  expect_steady_ticks(12s);
+  set_all_conditions({});
+  cluster->run_for(3s);
+  cluster->find_node(match.primary.worker.node).kill();
+  cluster->run_for(1s);
+  EXPECT_GT(get_summary().term, match.term);
 }
 
 // The injected error has the code kNotFound.

@@ -105,15 +105,21 @@ TEST_F(GameLoadTest, AllReplicasLoadConcurrentlyWhileAnotherMatchPlays) {
   create_match("running");
   const Client& client = join_match({"running", "alice"}).get_client();
   const Tick first_tick = client.get_view().get_tick();
+  const TimePoint start_time = cluster->get_time();
+  const auto count_missing_ticks = [&] {
+    return 60 * to_seconds(cluster->get_time() - start_time) -
+           static_cast<double>(client.get_view().get_tick() - first_tick);
+  };
   set_all_conditions({.extra_load_cost = kLoadTime});
 
   submit_creation("slow");
   EXPECT_FALSE(wait_for_responses(kLoadTime));
+  EXPECT_LE(count_missing_ticks(), 5);
   ASSERT_TRUE(wait_for_responses(500ms));
   cluster->run_for(kLoadTime);
   EXPECT_TRUE(responses[0].status.is_ok()) << responses[0].status.get_message();
   EXPECT_EQ(get_summary("slow").standbys.size(), 2U);
-  EXPECT_GE(client.get_view().get_tick() - first_tick, 1195U);
+  EXPECT_LE(count_missing_ticks(), 5);
   EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 0);
   EXPECT_TRUE(join_match({"slow", "bob"}).get_client().has_view());
 }
@@ -454,16 +460,20 @@ TEST_F(GameLoadTest, MatchGetsItsSecondStandbyOnceTheNodeIsRepaired) {
   EXPECT_EQ(get_summary("m").standbys.size(), 2U);
 }
 
-TEST_F(GameLoadTest, StalledMatchResumesSoonAfterItsLastNodeIsRepaired) {
+TEST_F(GameLoadTest, MatchIsProtectedSoonAfterItsLastNodeIsRepaired) {
   start_cluster({.cluster = {.node_count = 3}});
   cluster->get_node(2).set_conditions({.fails_game_load = true});
   const MatchSummary match = create_match("m");
   cluster->find_node(match.primary.worker.node).kill();
   cluster->run_for(3s);
-  ASSERT_EQ(count_events(NodeEventKind::kPrimaryChanged), 0);
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 1);
+  const auto list_ready_standby_nodes = [&] {
+    return call<MatchStatus>(GetMatchRequest{"m"}, 2).progress.value().ready_standby_nodes.value();
+  };
+  EXPECT_THAT(list_ready_standby_nodes(), testing::IsEmpty());
   cluster->get_node(2).set_conditions({});
   cluster->run_for(1500ms);
-  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 1);
+  EXPECT_THAT(list_ready_standby_nodes(), testing::ElementsAre("node-2"));
 }
 
 TEST_F(GameLoadTest, FailedReloadOfAFormerPrimaryIsNotADivergence) {

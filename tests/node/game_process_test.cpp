@@ -135,6 +135,22 @@ TEST_P(GameProcessTest, CrashHandsOverAndKeepsEveryReplica) {
   expect_healthy_match();
 }
 
+// The standby has had time to replace its process, or else passes the match on after a timeout.
+TEST_P(GameProcessTest, StandbyWithAStoppedProcessDoesNotFreezeTheMatch) {
+  for (const auto& [stop_duration, max_gap] : {std::pair{3000ms, 300ms}, {1ms, 1500ms}}) {
+    for (const std::size_t standby_index : {0, 1}) {
+      SCOPED_TRACE(fmt::format("{} ms, standby_index {}", stop_duration.count(), standby_index));
+      players.clear();
+      start_playing();
+      const MatchConfig config = get_config();
+      get_node(config.standbys.at(standby_index)).stop_games();
+      cluster->run_for(stop_duration);
+      get_node(config.primary).kill();
+      EXPECT_LT(measure_view_gap(1, 2s), max_gap);
+    }
+  }
+}
+
 TEST_P(GameProcessTest, CrashEvictsItsPlayerOnceIfEitherStandbyIsKilledOrUnreachable) {
   for (const bool kills_standby : {false, true}) {
     for (const std::size_t standby_index : {0, 1}) {

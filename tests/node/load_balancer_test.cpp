@@ -129,6 +129,19 @@ TEST_F(LoadBalancerTest, ManyOverloadedWorkersDoNotOverloadTheOnlyIdleOne) {
   EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 2);
 }
 
+TEST_F(LoadBalancerTest, OverloadedWorkersUseAMachineThatHasNoStandby) {
+  start_matches({.node_count = 4}, 15, 3);
+  cluster->get_node(3).set_conditions({.is_paused = true});
+  cluster->run_for(2s);
+  cluster->get_node(3).set_conditions({});
+  cluster->run_for(1s);
+  ASSERT_EQ(get_stats(3).primary_count + get_stats(3).standby_count, 0U);
+  add_players({0, 1, 2, 3}, 3);
+  cluster->run_for(8s);
+  EXPECT_EQ(get_stats(3).primary_count, 3U);
+  expect_full_rate_everywhere();
+}
+
 TEST_F(LoadBalancerTest, CordonedWorkerTakesNoPrimary) {
   start_matches({.node_count = 2, .standby_count = 1}, 10, 4);
   cluster->get_node(1).start_cordon();

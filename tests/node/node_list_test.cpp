@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "node/directory/node_list_file.h"
+#include "node/directory/node_record_pool.h"
 #include "node/directory/node_table.h"
 #include "node/node_records.h"
 #include "test_support/memory_file_system.h"
@@ -88,6 +89,32 @@ TEST(NodeTableTest, ExpiredNodeIsUnavailableUntilItsNextHeartbeat) {
   EXPECT_EQ(table.build_list()->get_nodes().at(0)->workers[0].load, LoadLevel::kUnavailable);
   table.merge_record(make_node_record(0), kStartTime + 1min);
   EXPECT_EQ(table.build_list()->get_nodes().at(0)->workers[0].load, LoadLevel::kLow);
+}
+
+TEST(NodeTableTest, TablesOfOnePoolShareOnlyEqualRecords) {
+  NodeRecordPool pool;
+  NodeTable first_table(&pool);
+  NodeTable second_table(&pool);
+  first_table.merge_record(make_node_record(0), kStartTime);
+  second_table.merge_record(make_node_record(0), kStartTime);
+  EXPECT_EQ(first_table.build_list()->get_nodes(), second_table.build_list()->get_nodes());
+  second_table.merge_record(make_node_record(0), kStartTime, /*is_expired=*/true);
+  EXPECT_EQ(first_table.build_list()->get_nodes().at(0)->workers[0].load, LoadLevel::kLow);
+  EXPECT_EQ(second_table.build_list()->get_nodes().at(0)->workers[0].load, LoadLevel::kUnavailable);
+}
+
+TEST(NodeTableTest, CountsSurviveAChangeOfLoadAndFollowAChangeOfState) {
+  NodeTable table;
+  NodeRecord record = make_node_record(1);
+  table.merge_record(record, kStartTime);
+  table.merge_record(make_node_record(0), kStartTime);
+  EXPECT_EQ(table.build_list()->get_voter_counts().machine_count, 2);
+  table.merge_record(record, kStartTime, /*is_expired=*/true);
+  EXPECT_EQ(table.build_list()->get_build_counts(record.build).machine_count, 2);
+  record.state = MembershipState::kDraining;
+  ++record.sequence;
+  table.merge_record(record, kStartTime);
+  EXPECT_EQ(table.build_list()->get_voter_counts().machine_count, 1);
 }
 
 TEST(NodeListFileTest, LargeListIsReadBackAndCorruptionIsDetected) {

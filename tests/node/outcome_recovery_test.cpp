@@ -15,6 +15,18 @@ TEST_F(OutcomeRecoveryTest, AbortsAtOnceAfterAPowerLossOfTheCluster) {
   EXPECT_THAT(expect_complete_archive().missing_nodes, testing::IsEmpty());
 }
 
+TEST_F(OutcomeRecoveryTest, ConfirmedGeneratedIdHasAnOutcomeAfterAnImmediatePowerLoss) {
+  start_cluster({.cluster = {.node_count = 3}});
+  cluster->run_for(1s);
+  set_all_conditions({.blocks_store = true, .fsync_delay = 300ms});
+  const std::string match_id =
+      call<MatchStatus>(CreateMatchRequest{make_test_spec("")}).summary.match_id;
+  restart_cluster_after_power_loss();
+  set_all_conditions({});
+  cluster->run_for(5s);
+  EXPECT_EQ(call<MatchStatus>(GetMatchRequest{match_id}).summary.phase, MatchPhase::kAborted);
+}
+
 TEST_F(OutcomeRecoveryTest, NeedsNoStore) {
   start_match(/*node_count=*/5);
   cluster->run_for(15s);
@@ -22,6 +34,39 @@ TEST_F(OutcomeRecoveryTest, NeedsNoStore) {
   restart_cluster_after_power_loss();
   cluster->run_for(10s);
   EXPECT_EQ(request_phase(0), MatchPhase::kAborted);
+}
+
+TEST_F(OutcomeRecoveryTest, AbortThatTheStoreLacksOutlivesARestartWithoutTheOtherVoters) {
+  start_match(/*node_count=*/3);
+  set_all_conditions({.blocks_store = true});
+  restart_cluster_after_power_loss();
+  cluster->run_for(10s);
+  ASSERT_EQ(request_phase(0), MatchPhase::kAborted);
+  stop_cluster();
+  set_all_conditions({});
+  cluster->get_node(0).restart();
+  EXPECT_TRUE(wait_for_phase(MatchPhase::kAborted, 5s));
+}
+
+TEST_F(OutcomeRecoveryTest, NoNodeAnswersUnresolvedAfterAnOutcomeThatTheStoreLacks) {
+  start_match(/*node_count=*/4);
+  const int node_index = find_uninvolved_node(match);
+  apply_to_nodes(voters, &SimulatedNode::kill);
+  ASSERT_TRUE(wait_for_phase(MatchPhase::kUnresolved, 25s));
+  cluster->get_store().set_interceptor([](int /*node_index*/, const StoreRequest& request) {
+    return StoreRequestFault{.drops_request =
+                                 std::holds_alternative<StoreReportMatches>(request) ||
+                                 std::holds_alternative<StoreUploadCopy>(request) ||
+                                 std::holds_alternative<StoreListStaleMatches>(request)};
+  });
+  apply_to_nodes(voters, &SimulatedNode::restart);
+  cluster->run_for(10s);
+  ASSERT_EQ(read_phase(), MatchPhase::kUnresolved);
+  for (const int index :
+       {get_node_index(voters.front()), get_node_index(voters.front()), node_index, node_index}) {
+    EXPECT_EQ(request_phase(index), MatchPhase::kAborted);
+    EXPECT_EQ(get_error(GetResultRequest{"m"}, index).get_code(), StatusCode::kUnavailable);
+  }
 }
 
 // With one standby, the three witnesses are a quorum, but none of them proposes.

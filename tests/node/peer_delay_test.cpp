@@ -37,6 +37,21 @@ class PeerDelayTest : public testing::Test {
   TimePoint now = TimePoint() + 1h;
 };
 
+TEST_F(PeerDelayTest, OnlyARepeatedStallMarksTheMachineAsSlowForLong) {
+  delay.record_takeover(now);
+  delay.record_takeover(now + 20ms);
+  EXPECT_TRUE(delay.was_slow_recently(now + 1s));
+  EXPECT_FALSE(delay.was_slow_recently(now + 2s));
+  delay.record_stall(now + 3s);
+  EXPECT_TRUE(delay.was_slow_recently(now + 14s));
+  delay.record_stall(now + 16s);
+  EXPECT_FALSE(delay.was_slow_recently(now + 16s));
+  delay.record_takeover(now + 20s);
+  delay.record_takeover(now + 25s);
+  EXPECT_TRUE(delay.was_slow_recently(now + 39s));
+  EXPECT_FALSE(delay.was_slow_recently(now + 41s));
+}
+
 TEST_F(PeerDelayTest, LongPathsAreNoQueue) {
   send_frames(10s, {80ms, 30ms});
   EXPECT_EQ(delay.get_queue_count(), 0U);

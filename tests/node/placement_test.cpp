@@ -54,6 +54,29 @@ TEST_F(PlacementTest, BurstOfCreatesSpreadsEvenly) {
   }
 }
 
+TEST_F(PlacementTest, PreferredNodeGetsPrimariesUntilItIsFull) {
+  start_cluster({.cluster = {.node_count = 12, .threads_per_node = 2}});
+  const auto create_on = [&](int number, const std::string& node) {
+    MatchSpec spec = make_test_spec("match-" + std::to_string(number));
+    spec.player_capacity = 64;
+    return call<MatchStatus>(CreateMatchRequest{.spec = spec, .preferred_node = node})
+        .summary.primary.worker;
+  };
+  const std::string node = create_on(0, "no-such-node").node;
+  std::set<WorkerId> preferred_workers;
+  int number = 1;
+  for (; number < 100; ++number) {
+    const WorkerEndpoint worker = create_on(number, node);
+    if (worker.node != node) {
+      break;
+    }
+    preferred_workers.insert(worker.id);
+  }
+  EXPECT_EQ(preferred_workers.size(), 2U);
+  EXPECT_GT(number, 10);
+  EXPECT_LT(number, 100);
+}
+
 struct FleetShape {
   int nodes_per_machine = 1;
   int threads_per_node = 1;
@@ -167,6 +190,23 @@ TEST_P(SeededPlacementTest, MatchesOfAFailedMachineSpreadEvenly) {
   cluster->run_for(1s);
   for (int index = 1; index < 5; ++index) {
     EXPECT_NEAR(cluster->get_node(index).get_worker_stats().primary_count, 12, 1);
+  }
+}
+
+// With bids alone, one survivor got 13 in most seeds.
+TEST_P(SeededPlacementTest, AssignedSuccessorsGiveEachSurvivorTheSameLoad) {
+  start_cluster({.seed = GetParam(), .cluster = {.node_count = 5}});
+  for (int index = 0; index < 48; ++index) {
+    MatchSpec spec = make_test_spec("match-" + std::to_string(index));
+    spec.player_capacity = 64;
+    call<MatchStatus>(CreateMatchRequest{spec});
+    cluster->run_for(100ms);
+  }
+  cluster->run_for(1s);
+  cluster->get_node(0).kill();
+  cluster->run_for(200ms);
+  for (int index = 1; index < 5; ++index) {
+    EXPECT_EQ(cluster->get_node(index).get_worker_stats().primary_count, 12U);
   }
 }
 

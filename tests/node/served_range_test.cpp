@@ -42,6 +42,20 @@ TEST_F(ServedRangeTest, CopyThatReturnsBetweenTheReadAndTheAcknowledgementIsKept
   EXPECT_EQ(read_page(live_events.size(), stale_node_index).events.at(0).event, live_events.back());
 }
 
+// The store counts the changes of the result from the start again.
+TEST_F(ServedRangeTest, RevisionNamesNoOtherContentAfterTheStoreHasLostItsRows) {
+  cluster->get_node(stale_node_index).set_conditions({.blocks_store = true});
+  get_store_data().clear();
+  cluster->run_for(10s);
+  cluster->get_node(stale_node_index).set_conditions({});
+  cluster->run_for(5s);
+  ASSERT_GE(read_result().last_tick, live_events.back().tick);
+  const ReadEventsRequest read{.match_id = "m", .result_revision = stale_result.result_revision};
+  EXPECT_EQ(get_error(read, stale_node_index).get_code(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(acknowledge_result(stale_result.result_revision).get_code(),
+            StatusCode::kFailedPrecondition);
+}
+
 TEST_F(ServedRangeTest, ReturnedCopyIsKeptIfOnlyItsResultWasRead) {
   ASSERT_GE(read_result().last_tick, live_events.back().tick);
   read_page(1, stale_node_index);

@@ -2,7 +2,7 @@
 #include "node/voting/voter_id_range.h"
 
 #include "journal/voter_entries.h"
-#include "node/voting/published_record.h"
+#include "node/voting/voter_entry.h"
 #include "node/voting_fixture.h"
 
 namespace tickwire::test {
@@ -40,7 +40,7 @@ TEST_F(VoterIdRangeTest, OnlyLaterIdsOfTheSameRangeAreUnused) {
   stored.mark_used(first_id);
   EXPECT_FALSE(stored.is_unused(second_id));
   EXPECT_TRUE(stored.is_unused(third_id));
-  EXPECT_FALSE(decode_voter_id_range(encode_voter_entry({"m", 0, {}})));
+  EXPECT_FALSE(decode_voter_id_range(encode_voter_entry({{"m", 0, {}}})));
   EXPECT_FALSE(decode_voter_entry(encode_voter_id_range(range)).is_ok());
 }
 

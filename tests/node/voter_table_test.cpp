@@ -105,6 +105,8 @@ class VoterTableTest : public testing::Test,
   VoterRegistry registry{context};
   std::optional<VoterTable> table;
   Revision announced_link = 0;
+  VoterMessageBody last_message_body;
+  std::map<ReplicaId, Bytes> written_entries;
   int report_count = 0;
 
  private:
@@ -122,6 +124,7 @@ class VoterTableTest : public testing::Test,
       VoterMessage voter_message;
       ASSERT_TRUE(decode_voter_message(std::get<VoterEnvelope>(message).body, voter_message));
       announced_link = std::max(announced_link, voter_message.linked_revision);
+      last_message_body = voter_message.body;
     }
   }
   void send_local_message(std::size_t /*destination_index*/, LocalMessage message) override {
@@ -136,7 +139,11 @@ class VoterTableTest : public testing::Test,
   void submit_store_request(std::uint64_t /*request_id*/, StoreRequest /*request*/) override {}
   void submit_archive_task(std::uint64_t /*task_id*/, ArchiveTask /*task*/) override {}
   void report_event(const NodeEvent& /*event*/) override {}
-  void append_journal_record(ByteSpan /*record*/, bool /*is_urgent*/) override {}
+  void append_journal_record(ByteSpan bytes, bool /*is_urgent*/) override {
+    const JournalRecord record = decode_record(bytes).value();
+    const ByteSpan entry = std::get<VoterEntryRecord>(record.body).entry;
+    written_entries[record.replica_id].assign(entry.begin(), entry.end());
+  }
   void start_journal_commit() override {}
   std::unique_ptr<GameProcess> start_game_process(std::uint64_t /*id*/) override { return nullptr; }
   void submit_background_task(std::uint64_t /*task_id*/, BackgroundWork /*kind*/,
@@ -170,20 +177,77 @@ TEST_F(VoterTableTest, EndIsPublishedAfterItsFsync) {
 
 // After a crash without a power loss, the entry may have been read from the page cache.
 TEST_F(VoterTableTest, RecoveredEndIsPublishedAfterAnotherFsync) {
-  start_table({{1, encode_voter_entry(make_record(2, MatchPhase::kEnded))}});
+  start_table({{1, encode_voter_entry({make_record(2, MatchPhase::kEnded)})}});
   run_for(1s);
   EXPECT_FALSE(has_published(MatchPhase::kEnded));
   sync_journal();
   EXPECT_TRUE(has_published(MatchPhase::kEnded));
 }
 
-TEST_F(VoterTableTest, RecoveredEntryLinksOnlyRevisionsThatListedItsVoter) {
-  start_table({{1, encode_voter_entry(make_record(4, MatchPhase::kRunning, /*first_revision=*/2))},
-               {2, encode_voter_entry(make_record(3))}});
+// A record's own linked revision is 1.
+TEST_F(VoterTableTest, RecoveredEntryLinksItsRevisionAfterAnotherFsync) {
+  start_table({{2, encode_voter_entry({make_record(3), {1, 3}})}});
   run_for(1s);
-  EXPECT_EQ(announced_link, 0U);
+  EXPECT_EQ(announced_link, 1U);
   sync_journal();
   EXPECT_EQ(announced_link, 3U);
+}
+
+TEST_F(VoterTableTest, RecoveredEntryLinksOnlyRevisionsThatListedItsVoter) {
+  const PublishedRecord record = make_record(4, MatchPhase::kRunning, /*first_revision=*/2);
+  start_table({{2, encode_voter_entry({record, {2, 4}})}});
+  sync_journal();
+  run_for(1s);
+  EXPECT_EQ(announced_link, 1U);
+}
+
+TEST_F(VoterTableTest, RestoredVoterLinksItsRevisionByStoringALaterRecord) {
+  start_table({{2, encode_voter_entry({make_record(1), {1, 1}})}});
+  sync_journal();
+  PublishedRecord later = make_record(5);
+  later.config.witnesses.clear();
+  later.config.first_revisions.erase(2);
+  EXPECT_EQ(start_call(DescribeVoterRequest{2, later})->value().state, VoterState::kStopped);
+  run_for(1s);
+  EXPECT_EQ(announced_link, 1U);
+  sync_journal();
+  EXPECT_EQ(announced_link, 2U);
+}
+
+TEST_F(VoterTableTest, RestoredVoterDoesNotVote) {
+  start_table({{2, encode_voter_entry({make_record(1), {1, 1}})}});
+  const VoterMessage request{.incarnation = kIncarnation,
+                             .sender = 1,
+                             .receiver = 2,
+                             .revision = 1,
+                             .config = std::nullopt,
+                             .body = PrepareRequest{{1, 1}}};
+  table->handle_message(to_peer(context.options.endpoint), {encode_voter_message(request)});
+  run_for(10ms);
+  EXPECT_TRUE(std::holds_alternative<VoterGone>(last_message_body));
+}
+
+TEST_F(VoterTableTest, ReportWaitsUntilTheStopIsOnDisk) {
+  start_table();
+  create_voter(make_record(1));
+  sync_journal();
+  const auto report = start_call(ReportVoterRequest{1});
+  EXPECT_FALSE(report->has_value());
+  sync_journal();
+  EXPECT_EQ(report->value(), make_record(1));
+  const Result<VoterEntry> entry = decode_voter_entry(written_entries.at(1));
+  EXPECT_TRUE(entry->is_stopped);
+  EXPECT_EQ(entry->listed_revisions.last, 1U);
+}
+
+TEST_F(VoterTableTest, StoppedEntryAndEntryOfTheFirstFormatStoreNoLaterRecord) {
+  Bytes first_format = serialize(std::string("m"));
+  ByteWriter(first_format).write_bytes(encode_match_record({make_record(1).config, 1}));
+  start_table(
+      {{1, first_format}, {2, encode_voter_entry({make_record(1), {1, 1}, /*is_stopped=*/true})}});
+  for (const VoterId id : {1, 2}) {
+    EXPECT_EQ(start_call(DescribeVoterRequest{id, make_record(2)})->value().record, make_record(1));
+  }
 }
 
 TEST_F(VoterTableTest, VoterWithoutAnEntryHasAReportOnlyIfItsIdIsUnused) {

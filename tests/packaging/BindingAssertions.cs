@@ -24,6 +24,7 @@ template <class R, class... P> constexpr auto list_signatures(R (*)(P...)) {
         type == typeof(Tickwire.FieldKind) ? "TW_FIELD_" :
         type == typeof(Tickwire.Visibility) ? "TW_VISIBLE_TO_" :
         type == typeof(Tickwire.EventTiming) ? "TW_EVENTS_" :
+        type == typeof(Tickwire.BroadcastState) ? "TW_BROADCAST_" :
         type == typeof(Tickwire.CallKind) ? "TW_CALL_" :
         type == typeof(Tickwire.LeaveReason) ? "TW_LEAVE_" :
         type == typeof(Tickwire.Audience) ? "TW_AUDIENCE_" :

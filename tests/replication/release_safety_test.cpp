@@ -79,12 +79,12 @@ std::pair<Tick, Tick> compute_watermarks(const std::vector<std::string>& standby
     state.config.standbys.push_back({2 + state.config.standbys.size(), {.machine = machine}});
   }
   state.log.append_frame({}, {.has_events = true});
-  FollowerSet followers(state);
-  followers.apply_config(cluster.now);
-  for (Follower& follower : followers) {
-    follower.handle_ack({.term = 1, .last_tick = 1, .durable_tick = 1}, 0, cluster.now);
+  StreamSet streams(state);
+  streams.apply_config(cluster.now);
+  for (ReplicationStream& stream : streams) {
+    stream.handle_ack({.term = 1, .last_tick = 1, .durable_tick = 1}, 0, cluster.now);
   }
-  advance_watermarks(state, followers, {}, cluster.now);
+  advance_watermarks(state, streams, {}, cluster.now);
   return {state.replicated_tick, state.saved_tick};
 }
 

@@ -83,8 +83,8 @@ class SlowSeedTest : public testing::Test {
  protected:
   // Starts the replacement of a standby. With the delay of the learner's link, a seed of 1 MiB
   // takes about 0.3 s.
-  void start_replacement(std::size_t seed_bytes) {
-    match.options.seed_padding_bytes = seed_bytes;
+  void start_replacement(std::size_t checkpoint_bytes) {
+    match.options.checkpoint_padding_bytes = checkpoint_bytes;
     for (int machine = 0; machine < match.options.machine_count; ++machine) {
       match.machines[machine].extra_delay = match.has_member_on(machine) ? 0ms : 30ms;
     }
@@ -135,14 +135,14 @@ TEST(LearnerTest, LearnerThatDoesNotCatchUpIsDismissed) {
 }
 
 TEST(LearnerTest, CreationWaitsForASeedThatTakesSeveralSeconds) {
-  ReplicaCluster match({.link_delay = 20ms, .seed_padding_bytes = std::size_t{10} << 20});
+  ReplicaCluster match({.link_delay = 20ms, .checkpoint_padding_bytes = std::size_t{10} << 20});
   match.create_match();
   EXPECT_FALSE(match.run_until([&] { return match.is_steady(); }, 3500ms));
   EXPECT_TRUE(match.run_until([&] { return match.is_steady(); }, 3s)) << match.describe_state();
 }
 
 TEST(LearnerTest, CreationKeepsALearnerWhoseWorkerStallsDuringTheSeed) {
-  ReplicaCluster match({.standby_count = 1, .seed_padding_bytes = std::size_t{4} << 20});
+  ReplicaCluster match({.standby_count = 1, .checkpoint_padding_bytes = std::size_t{4} << 20});
   match.create_match();
   match.run_for(50ms);
   ASSERT_EQ(match.hosts.size(), 2U);

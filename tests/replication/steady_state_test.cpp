@@ -210,7 +210,7 @@ TEST(StreamingTest, LargeFramesAndSeedsCrossALinkThatLosesAndReorders) {
   RunningMatch match({.link_jitter = 2ms,
                       .loss_probability = 0.1,
                       .large_frame_probability = 0.2,
-                      .seed_padding_bytes = 1 << 20});
+                      .checkpoint_padding_bytes = 1 << 20});
   match.run_for(5s);
   EXPECT_EQ(match.config.term, 1);
   EXPECT_GE(match.released.size() + 3, match.get_primary().history.size());

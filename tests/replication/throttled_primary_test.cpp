@@ -41,13 +41,13 @@ void throttle_frames(RunningMatch& match, double share, std::optional<ReplicaId>
 }
 
 // Extends the current message hook: no seed that `sender_id` sends ever arrives.
-void drop_seed_chunks(RunningMatch& match, ReplicaId sender_id) {
+void drop_checkpoint_chunks(RunningMatch& match, ReplicaId sender_id) {
   match.message_hook = [sender_id, previous_hook = match.message_hook](
                            const ReplicaCluster::Host& sender, const ReplicaEndpoint& receiver,
                            Bytes& bytes) {
     replication::ReplicaMessage message;
     EXPECT_TRUE(replication::decode_message(bytes, message));
-    const bool is_chunk = std::holds_alternative<replication::SeedChunkMessage>(message.body);
+    const bool is_chunk = std::holds_alternative<replication::CheckpointChunkMessage>(message.body);
     return !(is_chunk && sender.endpoint.id == sender_id) && previous_hook(sender, receiver, bytes);
   };
 }
@@ -163,7 +163,7 @@ TEST(ThrottledStandbyTest, PrimaryWithAReadyLearnerDoesNotWaitForTheSeedOfItsSea
     TestMachine& free_machine = match.machines[3 - match.get_standby_machine(0)];
     free_machine.accepts_replicas = false;
     throttle_frames(match, share, standby_id);
-    drop_seed_chunks(match, standby_id);
+    drop_checkpoint_chunks(match, standby_id);
     ASSERT_TRUE(match.wait_for_event(kTakeoverStarted, 3s));
     free_machine.accepts_replicas = true;
     match.run_for(400ms);
@@ -185,7 +185,7 @@ TEST(ThrottledStandbyTest, OnlyStandbyResumesIfNoMachineCanReplaceIt) {
 TEST(ThrottledStandbyKnownIssueTest, PlayContinuesIfNoMachineCanReplaceTheStandby) {
   RunningMatch match({.machine_count = 2, .standby_count = 1});
   throttle_frames(match, 0.8, match.config.standbys[0].id);
-  drop_seed_chunks(match, match.config.standbys[0].id);
+  drop_checkpoint_chunks(match, match.config.standbys[0].id);
   ASSERT_TRUE(match.wait_for_event(kTakeoverStarted, 3s));
   const std::size_t released_count = match.released.size();
   match.run_for(2s);

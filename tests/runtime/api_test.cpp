@@ -8,7 +8,6 @@
 #include "runtime/http/api_router.h"
 #include "runtime/http/connection_table.h"
 #include "runtime/network/udp_socket.h"
-#include "support/known_failure.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {
@@ -428,11 +427,8 @@ TEST_F(ApiTest, ConnectionSurvivesAFloodBeforeItsFirstRequest) {
   EXPECT_THAT(request_after_flood(server->get_address(), "127.0.0.2:0"), HasSubstr("200 OK"));
 }
 
-using ApiKnownIssueTest = ApiTest;
-
-TEST_F(ApiKnownIssueTest, ConnectionSurvivesAFloodFromItsOwnAddress) {
-  const std::string response = request_after_flood(server->get_address(), "127.0.0.1:0");
-  expect_known_failure([&] { EXPECT_THAT(response, HasSubstr("200 OK")); });
+TEST_F(ApiTest, ConnectionSurvivesAFloodFromItsOwnAddress) {
+  EXPECT_THAT(request_after_flood(server->get_address(), "127.0.0.1:0"), HasSubstr("200 OK"));
 }
 
 }  // namespace

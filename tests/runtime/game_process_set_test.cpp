@@ -96,6 +96,23 @@ TEST_F(GameProcessSetTest, LaterLoadsOfABurstGetALowerPriority) {
   }
 }
 
+TEST_F(GameProcessSetTest, AwaitedRequestsLeaveNoThreadBoundToACore) {
+  const std::vector<int> cores = get_allowed_cores();
+  start_server([] {});
+  const auto process = start_load();
+  ASSERT_TRUE(wait_for_response(*process).is_ok());
+  const pid_t game_pid = list_child_processes(list_child_processes(getpid()).at(0)).at(0);
+  for (int count = 0; count < 20; ++count) {
+    std::this_thread::sleep_for(1ms);  // Only a game that is asleep is bound.
+    process->send_request(serialize(GameRequest(SaveGameRequest{})), /*is_awaited=*/true);
+    ASSERT_TRUE(wait_for_response(*process).is_ok());
+    cpu_set_t game_cores{};
+    ASSERT_EQ(sched_getaffinity(game_pid, sizeof game_cores, &game_cores), 0);
+    EXPECT_EQ(CPU_COUNT(&game_cores), std::ssize(cores));
+    EXPECT_EQ(get_allowed_cores(), cores);
+  }
+}
+
 TEST_F(GameProcessSetTest, AllocationAboveTheMemoryLimitEndsTheProcess) {
   start_server([] {
     static Bytes memory;

@@ -2,11 +2,14 @@
 #include "runtime/network/websocket_gateway.h"
 
 #include <gmock/gmock.h>
+#include <openssl/ssl.h>
 #include <poll.h>
 
 #include <list>
 
 #include "client/udp/websocket_stream.h"
+#include "common/byte_stream.h"
+#include "local_cluster/local_certificates.h"
 #include "local_cluster/port_reservation.h"
 #include "runtime/network/udp_socket.h"
 #include "support/runtime_fixture.h"
@@ -21,11 +24,11 @@ Bytes make_datagram(PacketType type, std::size_t size = 48) {
   return datagram;
 }
 
-class WebSocketGatewayTest : public testing::Test {
+class WebSocketGatewayTest : public DirectoryTest {
  protected:
-  void start_gateway(const WebSocketLimits& limits = {}) {
+  void start_gateway(const WebSocketLimits& limits = {}, const TlsIdentity& tls = {}) {
     ASSERT_TRUE(worker.open().is_ok());
-    gateway = *WebSocketGateway::start(std::array{address}, limits);
+    gateway = *WebSocketGateway::start(std::array{address}, limits, tls);
   }
 
   WebSocketStream& open_stream() {
@@ -40,6 +43,10 @@ class WebSocketGatewayTest : public testing::Test {
   // Sends `datagram` through the gateway, and remembers its source for `send_from_worker`.
   void expect_uplink(WebSocketStream& stream, const Bytes& datagram) {
     stream.send(datagram);
+    expect_at_worker(datagram);
+  }
+
+  void expect_at_worker(const Bytes& datagram) {
     pollfd entry{worker.descriptor.get(), POLLIN, 0};
     ASSERT_EQ(poll(&entry, 1, 60'000), 1);
     Bytes received(2000);
@@ -105,6 +112,49 @@ TEST_F(WebSocketGatewayTest, RelaysDatagramsOfEverySizeBothWays) {
   EXPECT_NE(relay_address.to_address().ip, address.ip);
   stream.send(Bytes(kMaxDatagramBytes + 1));
   EXPECT_TRUE(wait_for_failure(stream));
+}
+
+TEST_F(WebSocketGatewayTest, PortWithACertificateAcceptsBothWssAndWs) {
+  ASSERT_TRUE(create_local_certificate(get_path(), "ca", "").is_ok());
+  ASSERT_TRUE(create_local_certificate(get_path(), "node", "ca").is_ok());
+  start_gateway({}, *load_tls_identity(get_path("node.pem"), get_path("node.key"), "client"));
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(TLS_client_method()),
+                                                                  SSL_CTX_free);
+  SSL_CTX_load_verify_file(context.get(), get_path("ca.pem").c_str());
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
+  const std::unique_ptr<BIO, decltype(&BIO_free_all)> client(BIO_new_ssl_connect(context.get()),
+                                                             BIO_free_all);
+  BIO_set_conn_hostname(client.get(), to_string(address).c_str());
+  ASSERT_EQ(BIO_do_handshake(client.get()), 1);
+  const auto write_text = [&](const std::string& text) {
+    ASSERT_EQ(BIO_write(client.get(), text.data(), static_cast<int>(text.size())), text.size());
+  };
+  const auto read_until = [&](const std::string& end) {
+    std::string text;
+    for (char byte = 0; !text.ends_with(end) && BIO_read(client.get(), &byte, 1) == 1;) {
+      text += byte;
+    }
+    return text;
+  };
+  write_text(
+      "GET / HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+      "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n");
+  ASSERT_THAT(read_until("\r\n\r\n"), testing::StartsWith("HTTP/1.1 101"));
+  const Bytes datagram = make_datagram(PacketType::kServerData, 100);
+  const std::string payload(to_string_view(datagram));
+  write_text("\x82\xe4" + std::string(4, '\0') + payload);  // A binary frame with a mask of 0.
+  expect_at_worker(datagram);
+
+  EXPECT_THAT(
+      gateway->set_tls_identity({*read_file(get_path("node.pem")), *read_file(get_path("ca.key"))}),
+      is_error(StatusCode::kInvalidArgument, "not a matching pair"));
+  ASSERT_TRUE(gateway->set_tls_identity({}).is_ok());
+  send_from_worker(datagram);
+  EXPECT_EQ(read_until(payload), "\x82\x64" + payload);
+  ASSERT_TRUE(
+      gateway->set_tls_identity({*read_file(get_path("ca.pem")), *read_file(get_path("ca.key"))})
+          .is_ok());
+  open_admitted_stream();
 }
 
 TEST_F(WebSocketGatewayTest, MessagesWithoutATokenDoNotExtendAConnection) {

@@ -15,17 +15,24 @@ double measure_snapshot_rate(SessionCluster& cluster, const SessionClient& clien
 }
 
 // Rates in kbit/s that are too low for snapshots which repeat every unacknowledged change of that
-// world, at round trips of 200 and 100 ms. The last barely carries each change once.
-constexpr double kLowRate = 674;
+// world, at a round trip of 100 ms. The last barely carries each change once.
 constexpr double kVeryLowRate = 230;
 constexpr double kMarginalRate = kVeryLowRate / 2;
 
 // Returns the kbit/s that a client gets on a fast `link`.
-double measure_demand(const LinkOptions& link, bool requests_depth = true) {
+double measure_demand(const LinkOptions& link) {
   SessionCluster cluster(make_spec(kBallCount), 1);
   SessionClient& client = cluster.join_client("alice", link);
-  client.requests_depth = requests_depth;
   return static_cast<double>(measure_downlink(cluster, client.address, 1s).byte_count) * 8 / 1000;
+}
+
+// Returns the kbit/s that a client gets on a fast link with the default loss and a round trip of
+// 200 ms, once its requested depth has settled.
+double measure_lossy_demand() {
+  SessionCluster cluster(make_spec(kBallCount), 1);
+  const SessionClient& client = cluster.join_client("alice", {.rtt_ms = 200});
+  cluster.run_for(5s);
+  return static_cast<double>(measure_downlink(cluster, client.address, 3s).byte_count) * 8 / 3000;
 }
 
 TEST(SnapshotPacingTest, RandomLossDoesNotLowerTheRate) {
@@ -143,12 +150,11 @@ TEST(SnapshotPacingTest, GapBeforeTheRateLimitFallsToTheMinimumIsCompensated) {
   EXPECT_GE(measure_downlink(cluster, client.address, 800ms).snapshot_count, 19);
 }
 
-TEST(SnapshotPacingTest, LowRateLinkGetsChainedSnapshotsAndNoQueueUntilItsRateRises) {
+TEST(SnapshotPacingTest, LowRateLinkGetsSmallerSnapshotsAndNoQueueUntilItsRateRises) {
   LinkOptions link{.rtt_ms = 200, .queue_ms = 1000, .nat = false};
-  link.downlink_kbit_s = measure_demand(make_clean_link(200), /*requests_depth=*/false) * 0.8;
+  link.downlink_kbit_s = measure_lossy_demand() * 0.8;
   SessionCluster cluster(make_spec(kBallCount), 1);
   SessionClient& client = cluster.join_client("alice", link);
-  client.requests_depth = false;
   cluster.run_for(5s);
   const DownlinkTraffic thin_traffic = measure_downlink(cluster, client.address, 3s);
   EXPECT_GE(thin_traffic.snapshot_count, 3 * 50);
@@ -279,8 +285,8 @@ TEST(SnapshotPacingTest, ChainedSnapshotsDoNotEvictTheAcknowledgedViews) {
 
 TEST(SnapshotPacingTest, ShortQueueDoesNotHideCongestion) {
   SessionCluster cluster(make_spec(kBallCount), 1);
-  SessionClient& client =
-      cluster.join_client("alice", {.rtt_ms = 200, .downlink_kbit_s = kLowRate, .queue_ms = 50});
+  SessionClient& client = cluster.join_client(
+      "alice", {.rtt_ms = 200, .downlink_kbit_s = measure_lossy_demand() * 0.8, .queue_ms = 50});
   cluster.run_for(5s);
   EXPECT_LE(measure_view_ages(cluster, client, 3s).get_percentile(0.5), 100 + 90);
 }
@@ -346,19 +352,25 @@ TEST(SnapshotPacingTest, ClientHitchIsNotClassifiedAsAStallOfTheLink) {
 }
 
 TEST(SnapshotPacingTest, ParityIsSentOnlyWhereLossSplitsSnapshots) {
-  const auto count_datagrams = [](const LinkOptions& link) {
-    SessionCluster cluster(make_spec(2 * kBallCount), 1);
+  // Returns the datagrams per tick that the payloads, whose size follows the loss, do not explain.
+  const auto count_extra_datagrams = [](const LinkOptions& link) {
+    SessionCluster cluster(make_spec(3 * kBallCount), 1);
     SessionClient& client = cluster.join_client("alice", link);
-    client.requests_depth = false;
     const std::size_t view_count = client.views.size();
     const DownlinkTraffic traffic = measure_downlink(cluster, client.address, 5s);
     EXPECT_GE(client.views.size() - view_count, 255);
-    return static_cast<double>(traffic.datagram_count) / 300;
+    double payload_bytes = 0;
+    for (const ViewRecord& view : std::span(client.views).subspan(view_count)) {
+      payload_bytes += static_cast<double>(view.payload_size);
+    }
+    payload_bytes *= 300 / static_cast<double>(client.views.size() - view_count);
+    const double extra_share = 1 - payload_bytes / static_cast<double>(traffic.byte_count);
+    return extra_share * static_cast<double>(traffic.datagram_count) / 300;
   };
-  const double clean_count = count_datagrams({.loss_percent = 0});
-  EXPECT_LT(count_datagrams({.reorder_percent = 0, .loss_model = LossModel::kOutage}),
+  const double clean_count = count_extra_datagrams({.loss_percent = 0});
+  EXPECT_LT(count_extra_datagrams({.reorder_percent = 0, .loss_model = LossModel::kOutage}),
             clean_count + 0.5);
-  EXPECT_GT(count_datagrams({.loss_model = LossModel::kUniform}), clean_count + 0.9);
+  EXPECT_GT(count_extra_datagrams({.loss_model = LossModel::kUniform}), clean_count + 0.9);
 }
 
 TEST(SnapshotPacingTest, SnapshotsStopWithoutAcknowledgementsAndAnExpiredBaselineRecovers) {

@@ -20,9 +20,12 @@ TEST(FleetModelTest, EveryClientResumesAfterTheLossOfAZoneAndEveryMatchEnds) {
   const Application application{arena::make_game_definition(), arena::create_bot};
   Scenario scenario = *read_scenario_file(TICKWIRE_SOURCE_DIRECTORY "/scenarios/fleet.toml",
                                           application.game.parameters, {});
+  // Each worker of the file is a node here, so that several nodes fail with each machine.
+  scenario.cluster.nodes_per_machine = std::exchange(scenario.cluster.threads_per_node, 1);
+  scenario.cluster.node_count *= scenario.cluster.nodes_per_machine;
   scenario.cluster.node_count /= kScaleFactor;
   scenario.match.count /= kScaleFactor;
-  // A node makes two requests per second, but those of the whole fleet are limited to 2,000. Only
+  // A node makes up to two requests per second, and the whole fleet fewer than 2,000. Only
   // the rest of the store's capacity is proportional to the size.
   scenario.simulation.store_request_rate =
       (scenario.simulation.store_request_rate - 2000) / kScaleFactor +

@@ -87,13 +87,60 @@ TEST(SlowMachineKnownIssueTest, PlayResumesIfAPrimaryIsThrottledAndTwoMachinesAr
   expect_known_scenario_failure(read_open_fault("sweep_9056059"), kLateResume);
 }
 
+TEST(GameCrashKnownIssueTest, PlayResumesIfTheGameCrashesWhileTheOnlyStandbyLoads) {
+  expect_known_scenario_failure(read_open_fault("sweep_9517397"), kLateResume, 10);
+}
+
+TEST(DivergenceKnownIssueTest, PlayResumesIfThePrimaryFailsWhileItsStandbysLoadAgain) {
+  expect_known_scenario_failure(read_open_fault("sweep_9521567"), kLateResume, 20);
+}
+
+TEST(OverloadKnownIssueTest, HeavyGameAtTheMinimumTickRateKeepsTheMinimumSnapshotRate) {
+  expect_known_scenario_failure(read_open_fault("sweep_9520056"), kLowRate);
+}
+
+TEST(SweepSeedTest, ClientWithADownlinkCapResumesAfterItsPrimaryIsThrottled) {
+  expect_no_failure(read_open_fault("sweep_9523361"), kLateResume, 10);
+}
+
 TEST(SlowLinkTest, PlayResumesIfAThrottledPrimarysPeersLoseDatagrams) {
   expect_no_failure(read_open_fault("sweep_9015182"), kLateResume);
 }
 
-// No voter of one record has a later one on disk, so rule O2 never allows the end.
-TEST(EndKnownIssueTest, MatchEndsAfterItsLastVoterWasKilledWithAFullDisk) {
-  expect_known_scenario_failure(read_open_fault("sweep_7000018"), "could not fsync", 10);
+// Rule O2 allows the end only after a restarted node has stored a later record for its old voter.
+TEST(SweepSeedTest, MatchEndsAfterItsLastVoterWasKilledWithAFullDisk) {
+  expect_no_failure(read_open_fault("sweep_7000018"), "could not fsync", 10);
+}
+
+TEST(SweepSeedTest, MatchEndsAfterItsLastVoterWasKilledDuringASlowFsync) {
+  expect_no_failure(read_open_fault("sweep_9524436"), "could not fsync", 1);
+}
+
+// The only voter that can link a record has been removed for over 10 s when its disk has room.
+TEST(SweepSeedTest, MatchEndsAfterARemovedVoterHadAFullDiskForLong) {
+  expect_no_failure(read_open_fault("sweep_9513427"), "could not fsync", 1);
+}
+
+TEST(SweepSeedTest, ReadOfOneResultRevisionSpansALossOfTheStoresRows) {
+  expect_no_failure(read_open_fault("sweep_9536972"), "", 1);
+}
+
+TEST(SweepSeedTest, DelayedRegistrationOfAnAbandonedAttemptDoesNotKeepTheId) {
+  expect_no_failure(read_open_fault("sweep_8100888"), "", 1);
+}
+
+TEST(SweepSeedTest, RequestsNeedNoAnswerWhileTheirMatchHasNoQuorum) {
+  expect_no_failure(read_open_fault("sweep_9525918"), "", 1);
+  expect_no_failure(read_open_fault("sweep_9528962"), "", 1);
+}
+
+TEST(SweepSeedTest, CreationMayWaitForTheStoreUntilTheEndOfTheRun) {
+  expect_no_failure(read_open_fault("sweep_9541343"), "", 1);
+}
+
+TEST(SweepSeedTest, OutcomeMayChangeAfterEveryCopyOfTheEndIsLost) {
+  expect_no_failure(read_open_fault("sweep_8003954"), "", 1);
+  expect_no_failure(read_open_fault("sweep_9539782"), "", 1);
 }
 
 TEST(SweepSeedTest, PlayResumesIfTheGameHangsWhileThePrimaryHasLostItsClients) {
@@ -117,8 +164,9 @@ TEST(SlowLinkTest, PlayResumesIfAThrottledPrimaryHasFiveVoters) {
   expect_no_failure(read_open_fault("sweep_2003490"), kLateResume);
 }
 
+// About one seed in a hundred fails.
 TEST(SlowMachineKnownIssueTest, SlowOnlyStandbyIsReplaced) {
-  expect_known_scenario_failure(read_open_fault("sweep_9051595"), kLowRate);
+  expect_known_scenario_failure(read_open_fault("sweep_9051595"), kLowRate, 400);
 }
 
 TEST(SlowMachineKnownIssueTest, SlowNetworkOfAPrimaryAddsNoLag) {
@@ -154,8 +202,17 @@ TEST(StoreOutageTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage) {
   expect_no_failure(scenario, kLateResume);
 }
 
-// A node drains during a burst of creations. The burst alone (sweep_9082363) breaks the promise
-// with only about one seed in 150.
+TEST(OverloadScenarioTest, FullClusterKeepsTheMinimumRateDuringABurstOfCreations) {
+  expect_no_failure(read_open_fault("sweep_9082363"), kLowRate, 5);
+}
+
+TEST(OverloadScenarioTest, BurstThatOnceMissedTheMinimumRateKeepsIt) {
+  Scenario scenario = read_open_fault("sweep_9082363");
+  scenario.seed = 9082518;
+  expect_no_failure(scenario, kLowRate, 1);
+}
+
+// A node drains during a burst of creations.
 TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterAFault) {
   expect_known_scenario_failure(read_open_fault("sweep_3001762"), kLowRate);
 }
@@ -183,18 +240,26 @@ TEST(OverloadKnownIssueTest, FullWorkerKeepsTheMinimumRateWithHeavyLossToItsOnly
   expect_known_scenario_failure(scenario, kLowRate);
 }
 
-TEST(OverloadKnownIssueTest, NoJoinIsRefusedAboveTheMinimumRate) {
-  expect_known_scenario_failure(
-      read_scenario("journal/open-faults/sweep_9080033", {"duration_s=0.1"}),
-      "had not lowered its snapshot rate");
+TEST(OverloadScenarioTest, BacklogAfterAPauseRefusesNoJoin) {
+  expect_no_failure(read_open_fault("sweep_10014147"), "had not lowered its snapshot rate", 1);
+}
+
+TEST(OverloadKnownIssueTest, NoMatchIsRefusedAboveTheMinimumRate) {
+  expect_known_scenario_failure(read_open_fault("sweep_10009526"),
+                                "had not lowered its snapshot rate");
+}
+
+TEST(OverloadScenarioTest, NoJoinIsRefusedAboveTheMinimumRate) {
+  expect_no_failure(read_scenario("journal/open-faults/sweep_9080033", {"duration_s=0.1"}),
+                    "had not lowered its snapshot rate");
 }
 
 // A small model of a fleet, whose store has as few requests per match and second.
 Scenario read_zone_loss() {
   Scenario scenario =
-      read_scenario("scenarios/fleet",
-                    {"cluster.node_count=12", "cluster.nodes_per_machine=2", "cluster.zone_count=3",
-                     "match.count=40", "simulation.store_request_rate=31"});
+      read_scenario("scenarios/fleet", {"cluster.node_count=12", "cluster.threads_per_node=1",
+                                        "cluster.nodes_per_machine=2", "cluster.zone_count=3",
+                                        "match.count=40", "simulation.store_request_rate=31"});
   std::erase_if(scenario.faults, [](const Fault& fault) {
     return fault.targets.front() != FaultTarget::kRandomZone;
   });
@@ -250,6 +315,31 @@ TEST(LatencyKnownIssueTest, PlayResumesOnAThinLinkAfterAFailoverWithAnEventStorm
       read_scenario("scenarios/failover",
                     {"match.count=1", "duration_s=6.5", "link.downlink_kbit_s=300"}),
       kLateResume, 10);
+}
+
+// Expects `scenario` to miss its bound for `key`, and to keep all others.
+void expect_one_known_bound_failure(const Scenario& scenario, const std::string& key) {
+#ifndef NDEBUG
+  GTEST_SKIP() << "a full match takes minutes with a sanitizer";
+#endif
+  const std::vector<std::string> failures =
+      find_failures(scenario, /*symptom=*/"", /*seed_count=*/3);
+  EXPECT_THAT(failures, testing::Each(testing::StartsWith(key + " is ")));
+  test::expect_known_failure([&] { EXPECT_THAT(failures, testing::IsEmpty()); });
+}
+
+TEST(LatencyKnownIssueTest, TwoPathsTakeAtMost410KbitPerSecond) {
+  expect_one_known_bound_failure(
+      read_scenario("scenarios/two_paths", {"match.count=1", "warmup_s=5", "duration_s=10"}),
+      "downlink_kbit_s.mean");
+}
+
+// With one match, the file's own seed keeps the bound.
+TEST(LatencyKnownIssueTest, CrowdedFailoverStaysWithin8MillisecondsOfTheIdealSender) {
+  expect_one_known_bound_failure(
+      read_scenario("scenarios/crowded_failover",
+                    {"match.count=1", "warmup_s=3", "duration_s=12", "seed=115"}),
+      "view_lag_excess_ms.p999");
 }
 
 TEST(LatencyKnownIssueTest, ThinLinkWithAShortQueueGetsTheMinimumRate) {

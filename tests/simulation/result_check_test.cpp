@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "journal/outbox_file.h"
+#include "node/voting/voter_entry.h"
 #include "scenario/check/known_issue.h"
 #include "scenario/simulation/deletion_check.h"
 #include "scenario/simulation/simulation.h"
@@ -123,6 +124,35 @@ TEST_F(FinishedMatchCheckTest, SecondRecordOfARevisionAndChangedOutcomeAreViolat
              {{.match_id = "m", .revision = record.revision, .record = record.config}}});
   EXPECT_THAT(monitor.get_violations(),
               ElementsAre(HasSubstr("a second record"), HasSubstr("from ended to aborted")));
+}
+
+TEST(InvariantMonitorTest, RecoveredAbortAfterTheEndIsAViolationWhileAnyCopyIsLeft) {
+  MatchConfig ended;
+  ended.incarnation = 1;
+  ended.term = 1;
+  ended.primary.id = 1;
+  ended.phase = MatchPhase::kEnded;
+  MatchConfig aborted = ended;
+  aborted.phase = MatchPhase::kAborted;
+  aborted.abort_cause = AbortCause::kQuorumLost;
+  const Bytes entry = encode_voter_entry({{"m", 2, ended}});
+  for (const bool has_store_end : {false, true}) {
+    for (const int lost_disk_count : {1, 2}) {
+      InvariantMonitor monitor;
+      monitor.set_store_end_finder([&](const std::string& /*match_id*/,
+                                       Incarnation /*incarnation*/) { return has_store_end; });
+      for (const int node_index : {0, 1}) {
+        monitor.handle_journal_record(node_index,
+                                      serialize(JournalRecord{1, VoterEntryRecord{entry}}));
+      }
+      monitor.handle_store_request(0, StoreReportMatches{{{"m", 2, ended}}});
+      for (int node_index = 0; node_index < lost_disk_count; ++node_index) {
+        monitor.handle_disk_loss(node_index);
+      }
+      monitor.handle_store_request(0, StoreReportMatches{{{"m", 2, aborted}}});
+      EXPECT_EQ(monitor.get_violations().empty(), !has_store_end && lost_disk_count == 2);
+    }
+  }
 }
 
 TEST_F(FinishedMatchCheckTest, DeletionOfAnUnreadEventIsNoKnownIssue) {

@@ -139,6 +139,16 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, FaultScenarioTest,
                                          "event_backlog", "store_outage", "store_restore"),
                          [](const auto& test) { return std::string(test.param); });
 
+TEST(BlockedUdpScenarioTest, PlayersWithoutUdpKeepTheirRateThroughAFailover) {
+  Result<Scenario> scenario = read_scenario("udp_blocked");
+  ASSERT_TRUE(scenario.is_ok());
+  if (!kIsOptimized) {  // A tenth of so few players could be none.
+    scenario->match.count = 1;
+    scenario->links.erase(scenario->links.begin());
+  }
+  expect_scenario_to_pass(std::move(scenario), kIsOptimized);
+}
+
 // The bound on the tail of the view lag needs the scenario's eight full matches.
 TEST(DoubleFailureScenarioTest, MatchResumesWithinItsBounds) {
   Result<Scenario> scenario = read_scenario("double_failure");
@@ -220,6 +230,8 @@ TEST(QuickSweepTest, EverySeedKeepsThePromises) {
   // This mark also matches symptoms with other causes, and none of these seeds needs it.
   EXPECT_FALSE(
       summary.known_issue_seeds.contains("OnlyMatchOfASlowWorkerMovesToAWorkerWithPlayers"));
+  EXPECT_FALSE(
+      summary.known_issue_seeds.contains("TakeoverCompletesIfTheOnlyOtherMachineIsThrottled"));
   EXPECT_GT(summary.primary_change_count, seed_count / 2);
   EXPECT_GT(summary.checked.events, seed_count);
 }

@@ -71,6 +71,7 @@ class Simulation {
     }
   }
 
+  void enable_followers() { source_.enable_followers(); }
   [[nodiscard]] const Bytes& get_payloads() const { return payloads_; }
   [[nodiscard]] int get_delta_count() const { return delta_count_; }
 
@@ -168,6 +169,20 @@ void check_property(int case_count, Property property) {
 
 int generate_int(int low, int high) {
   return *rc::gen::resize(100, rc::gen::inRange(low, high + 1));
+}
+
+TEST(CodecPropertyTest, FollowersDecodeTheProjectedView) {
+  check_property(20, [] {
+    Simulation simulation(generate_int(0, 1 << 30),
+                          {.loss_probability = 0.1,
+                           .min_delay_ticks = generate_int(0, 4),
+                           .jitter_ticks = 2,
+                           .failover_probability = 0.02,
+                           .depth = static_cast<std::uint8_t>(generate_int(0, 3))});
+    simulation.enable_followers();
+    simulation.run(100);
+    RC_ASSERT(simulation.get_delta_count() > 0);
+  });
 }
 
 TEST(CodecPropertyTest, AnyLossReorderingAndFailoverDecodesToTheProjectedView) {

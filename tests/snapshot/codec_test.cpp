@@ -284,6 +284,23 @@ TEST_F(CodecTest, ObjectStillLeavesWhenTheBaselineReturnsToTheAcknowledgedView) 
   EXPECT_THAT(deliver(0), ElementsAre(ViewChange{visitor, ChangeKind::kLeft}));
 }
 
+// A match's last tick is encoded again until the client has it.
+TEST_F(CodecTest, ObjectStillLeavesInARepeatedSnapshotOfTheSameTick) {
+  const ObjectId visitor = spawn_unit(world, 2 * kRadius);
+  deliver(std::nullopt);
+  deliver(0);
+  ASSERT_EQ(decode(encode(1, 1)), StatusCode::kOk);
+  world.set(visitor, x, 0);
+  ASSERT_EQ(decode(encode(1, 1)), StatusCode::kOk);
+  world.set(visitor, x, 2 * kRadius);
+  Snapshot repeated = encode(1, 1);
+  repeated.payload.clear();
+  SnapshotRequest request{0, 1, 1};
+  encoder.encode({&request, 1}, repeated.payload);
+  ASSERT_EQ(decode(repeated), StatusCode::kOk);
+  EXPECT_THAT(decoder.get_changes(), ElementsAre(ViewChange{visitor, ChangeKind::kLeft}));
+}
+
 TEST(CodecStreamLimitTest, ObjectStillLeavesWhenTheStreamIsGivenUp) {
   Connection connection;
   World& world = connection.world;

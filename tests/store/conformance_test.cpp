@@ -151,8 +151,9 @@ TEST_P(StoreConformanceTest, LaterTermReplacesTheUnsavedEventsOfADeposedPrimary)
 
 TEST_P(StoreConformanceTest, AcknowledgedResultNeverReturnsAndKeepsItsId) {
   upload_copy(ended, make_final_copy(1, 3));
+  const std::uint64_t revision = get_match().result_revision;
   for (int attempt = 0; attempt < 2; ++attempt) {
-    call(StoreAcknowledge{"m", {}, 1});
+    call(StoreAcknowledge{"m", {}, revision});
   }
   EXPECT_EQ(upload_copy(ended, make_final_copy(2, 3)), 0);
   EXPECT_FALSE(get_result().has_copy);
@@ -172,15 +173,17 @@ TEST_P(StoreConformanceTest, AcknowledgementRequiresAResult) {
 
 TEST_P(StoreConformanceTest, UnresolvedMatchIsOfferedAgainOnlyWithNewEvents) {
   upload_copy(running, make_copy(2, 1, 3, 3));
+  const std::uint64_t revision = get_match().result_revision;
   call(StoreAcknowledge{.match_id = "m", .is_unresolved = true});
   ResultCopy longer_log = make_copy(3, 1, 3, 3);
   longer_log.position.tick = 4;
   EXPECT_EQ(upload_copy(running, longer_log), 0);
   EXPECT_TRUE(get_match().is_acknowledged);
+  EXPECT_EQ(get_match().result_revision, revision);
 
   upload_copy(aborted, make_copy(1, 1, 5, 5));
   EXPECT_FALSE(get_match().is_acknowledged);
-  EXPECT_EQ(get_match().result_revision, 2);
+  EXPECT_GT(get_match().result_revision, revision);
   EXPECT_THAT(read_payloads(), SizeIs(5));
 }
 
@@ -211,11 +214,12 @@ TEST_P(StoreConformanceTest, NoMatchIsUnresolvedInRecoveryMode) {
 
 TEST_P(StoreConformanceTest, ReadOfAnOutdatedRevisionBlocksAPlainAcknowledgement) {
   upload_copy(aborted, make_copy(2, 1, 3, 3));
+  const std::uint64_t outdated_revision = get_match().result_revision;
   upload_copy(aborted, make_copy(3, 1, 5, 5));
-  call(StoreRecordRead{"m", aborted.incarnation, 1, kHasUnreadResult});
+  call(StoreRecordRead{"m", aborted.incarnation, outdated_revision, kHasUnreadResult});
   for (const unsigned part : {kHasUnreadResult, kHasUnreadEvents}) {
     EXPECT_EQ(get_code(StoreAcknowledge{"m"}), StatusCode::kFailedPrecondition);
-    call(StoreRecordRead{"m", aborted.incarnation, 2, part});
+    call(StoreRecordRead{"m", aborted.incarnation, get_match().result_revision, part});
   }
   EXPECT_EQ(get_code(StoreAcknowledge{"m"}), StatusCode::kOk);
 }
@@ -237,6 +241,34 @@ TEST_P(StoreConformanceTest, AbandonedMatchAcknowledgesItself) {
   record.is_abandoned = true;
   EXPECT_EQ(upload_copy(record, make_final_copy(1, 3)), 0);
   EXPECT_TRUE(get_match().is_acknowledged);
+}
+
+TEST_P(StoreConformanceTest, AttemptThatNeverRanPassesItsIdToTheMatchThatHasRun) {
+  MatchConfig attempt = make_record(MatchPhase::kRunning, 8);
+  call(StoreRegisterMatch{"m", 1, attempt});
+  upload_copy(ended, make_final_copy(1, 3));
+  EXPECT_EQ(get_match().record, attempt);
+
+  attempt.phase = MatchPhase::kAborted;
+  attempt.abort_cause = AbortCause::kQuorumLost;
+  report_match({"m", 2, attempt});
+  EXPECT_EQ(get_match().record, ended);
+  EXPECT_THAT(read_payloads(), SizeIs(3));
+  EXPECT_EQ(call(StoreListMatches()).matches.at(0).record, ended);
+  EXPECT_EQ(call(StoreGetMatch{"m", 8}).match.value().record, attempt);
+}
+
+TEST_P(StoreConformanceTest, MatchThatWasAbortedByRecoveryKeepsItsIdOnlyIfItHasACopy) {
+  MatchConfig recovered = make_record(MatchPhase::kAborted, 8);
+  recovered.abort_cause = AbortCause::kQuorumLost;
+  report_match({.match_id = "a", .revision = 2, .record = recovered});
+  report_match(
+      {.match_id = "b", .revision = 2, .record = recovered, .copies = {make_copy(1, 1, 0, 0)}});
+  for (const char* const match_id : {"a", "b"}) {
+    report_match({match_id, 2, ended});
+  }
+  EXPECT_EQ(call(StoreGetMatch{"a"}).match.value().record, ended);
+  EXPECT_EQ(call(StoreGetMatch{"b"}).match.value().record, recovered);
 }
 
 TEST_P(StoreConformanceTest, BothResultsAreReadableAfterAnIdCollision) {

@@ -7,7 +7,9 @@
 #include "local_cluster/local_postgres.h"
 #include "runtime/process/diagnostics.h"
 #include "runtime/sql/postgres_connection.h"
+#include "runtime/sql/store_connector.h"
 #include "store/silencing_proxy.h"
+#include "store/sql_store.h"
 #include "store/sql_transaction.h"
 #include "store/store_fixture.h"
 
@@ -182,6 +184,31 @@ TEST_F(PostgresTest, LockOfAPausedNodeIsReleased) {
   EXPECT_FALSE(paused_node->query_text("COMMIT").is_ok());
 }
 
+TEST_F(PostgresTest, PeriodicReportsSkipARowThatAnotherNodeHasLocked) {
+  start_store();
+  StoreReportMatches request;
+  for (const char* const match_id : {"locked", "other"}) {
+    ASSERT_EQ(get_code(StoreRegisterMatch{match_id, 1, running}), StatusCode::kOk);
+    request.reports.push_back({match_id, 1, running, MatchActivity::kLive});
+  }
+  const auto other_node = *PostgresConnection::connect(parse_postgres_url(options.url)->front());
+  ASSERT_TRUE(
+      other_node->query_text("UPDATE tickwire_unfinished_matches SET live_time = 1").is_ok());
+  ASSERT_TRUE(other_node->begin_transaction().is_ok());
+  ASSERT_TRUE(other_node->query_text("SET LOCAL idle_in_transaction_session_timeout = 0").is_ok());
+  ASSERT_TRUE(
+      other_node
+          ->query_text(
+              "UPDATE tickwire_unfinished_matches SET live_time = 2 WHERE match_id = 'locked'")
+          .is_ok());
+
+  EXPECT_EQ(get_code(request), StatusCode::kOk);
+  const Result<std::string> refreshed_ids = other_node->query_text(
+      "SELECT string_agg(match_id, ',') FROM tickwire_unfinished_matches WHERE live_time > 2");
+  ASSERT_TRUE(refreshed_ids.is_ok());
+  EXPECT_EQ(*refreshed_ids, "other");
+}
+
 TEST_F(PostgresTest, ErrorOfAnEnqueuedStatementCommitsNothingAndKeepsTheConnection) {
   start_store();
   const auto connection = *PostgresConnection::connect(parse_postgres_url(options.url)->front());
@@ -310,6 +337,26 @@ TEST_F(PostgresTest, SilentConnectionIsReplacedAndClosed) {
   EXPECT_EQ(get_code(StoreGetState()), StatusCode::kOk);
   EXPECT_GT(proxy.connection_count, 2);
   EXPECT_TRUE(wait_until([&] { return proxy.closed_count > 0; }));
+}
+
+TEST_F(PostgresTest, PeriodicReportsOfANodeTakeThreeRoundTrips) {
+  start_store();
+  const std::string server = describe_postgres_server(parse_postgres_url(options.url)->front());
+  SilencingProxy proxy(*parse_address(server));
+  StoreConnector connector(replace_in_url(server, to_string(proxy.get_address())));
+  StoreIdentity identity{options.cluster_name};
+  StoreReportMatches request;
+  for (int index = 0; index < 100; ++index) {
+    request.reports.push_back(
+        {fmt::format("tw-{:040}", index), 1, make_record(), MatchActivity::kLive});
+    request.reports.back().free_seat_count = 2;
+  }
+  // The first request creates the rows, and the second prepares the statements.
+  for (int request_count = 0; request_count < 3; ++request_count) {
+    proxy.round_trip_count = 0;
+    ASSERT_TRUE(execute_sql_request(**connector.connect(), identity, request).is_ok());
+  }
+  EXPECT_EQ(proxy.round_trip_count, 3);
 }
 
 TEST_F(PostgresTest, DestructorAbandonsARequestInProgress) {

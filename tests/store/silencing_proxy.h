@@ -26,6 +26,7 @@ class SilencingProxy {
 
   std::atomic<int> connection_count = 0;
   std::atomic<int> closed_count = 0;
+  std::atomic<int> round_trip_count = 0;  // The times that a client has sent after a response.
 
  private:
   void accept_connections(const std::stop_token& stop) {
@@ -44,6 +45,7 @@ class SilencingProxy {
     ASSERT_EQ(connect(server.get(), &upstream_.generic, upstream_.get_size()), 0);
     std::array<pollfd, 2> entries{{{client.get(), POLLIN}, {server.get(), POLLIN}}};
     std::array<char, 4096> buffer{};
+    std::size_t last_source = 1;
     while (!stop.stop_requested()) {
       if (poll(entries.data(), entries.size(), 10) <= 0) {
         continue;
@@ -54,6 +56,7 @@ class SilencingProxy {
         ++closed_count;
         return;
       }
+      round_trip_count += std::exchange(last_source, source) == 1 && source == 0 ? 1 : 0;
       if (index >= silent_count_) {
         send(entries.at(1 - source).fd, buffer.data(), size, MSG_NOSIGNAL);
       }

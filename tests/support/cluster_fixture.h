@@ -45,8 +45,9 @@ inline CommandResult run_command(std::vector<std::string> arguments) {
 // Plays on a thread of its own.
 class TestPlayer {
  public:
-  explicit TestPlayer(const std::string& token)
-      : thread_([this, token](const std::stop_token& stop) { play(token, stop); }) {}
+  explicit TestPlayer(const std::string& token, std::string second_interface = {})
+      : second_interface_(std::move(second_interface)),
+        thread_([this, token](const std::stop_token& stop) { play(token, stop); }) {}
 
   // Returns true once the server has acknowledged 30 more inputs, and false after a disconnect.
   [[nodiscard]] bool wait_for_progress() const {
@@ -72,6 +73,7 @@ class TestPlayer {
 
   void play(const std::string& token, const std::stop_token& stop) {
     UdpClient udp_client = *UdpClient::connect({.schema = get_test_schema().schema}, token);
+    EXPECT_TRUE(udp_client.set_second_interface(second_interface_).is_ok());
     Client& client = udp_client.get_client();
     Random random(1);
     while (!stop.stop_requested() && client.get_state() != ConnectionState::kDisconnected) {
@@ -92,6 +94,7 @@ class TestPlayer {
     disconnect_reason_ = client.get_disconnect_reason();
   }
 
+  std::string second_interface_;
   std::atomic<const char*> pending_command_ = nullptr;
   std::atomic<bool> is_using_websocket_ = false;
   std::atomic<InputSequence> acknowledged_sequence_ = 0;

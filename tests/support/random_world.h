@@ -36,6 +36,8 @@ class RandomWorld {
 
   [[nodiscard]] World& get_world() { return world_; }
   [[nodiscard]] const std::shared_ptr<const RelevanceRule>& get_rule() const { return rule_; }
+  // From now on, viewers also follow each other.
+  void enable_followers() { has_followers_ = true; }
 
   void step() {
     WorldAccess::set_tick(world_, world_.get_tick() + 1);
@@ -183,6 +185,13 @@ class RandomWorld {
   }
 
   void assign_viewer(PlayerIndex viewer) {
+    if (has_followers_ && random_.draw_bool(0.7)) {
+      const auto player = static_cast<PlayerIndex>(random_.draw_int(0, kViewerCount));
+      world_.set_viewer(viewer,
+                        Viewer::make_follower(player, {static_cast<GroupId>(random_.draw_int(0, 2)),
+                                                       random_.draw_bool(0.5)}));
+      return;
+    }
     const std::size_t index_count = world_.get_layout().index_count;
     ObjectId avatar;
     for (int attempt = 0; attempt < 8 && index_count > 0 && !world_.contains(avatar); ++attempt) {
@@ -195,6 +204,7 @@ class RandomWorld {
   World world_;
   std::shared_ptr<const RelevanceRule> rule_;
   double extreme_probability_;
+  bool has_followers_ = false;
   std::vector<double> change_probabilities_;  // By type.
 };
 

@@ -30,7 +30,7 @@ struct ReplicaClusterOptions {
   double event_probability = 0.2;
   double large_frame_probability = 0;
   Duration game_load_time{};
-  std::size_t seed_padding_bytes = 5000;
+  std::size_t checkpoint_padding_bytes = 5000;
   int zone_count = 1;  // Machine `index` is in zone `index % zone_count`.
 };
 
@@ -96,16 +96,16 @@ class ReplicaCluster {
     void find_standby(const StandbyRequest& request, StandbyCallback callback) override {
       cluster.find_standby(*this, request, std::move(callback));
     }
-    void create_seed(ReplicaId learner_id) override {
+    void create_initial_checkpoint(ReplicaId learner_id) override {
       Bytes seed = serialize(History(history.begin(), history.begin() + simulated_tick));
-      seed.resize(seed.size() + cluster.options.seed_padding_bytes);
+      seed.resize(seed.size() + cluster.options.checkpoint_padding_bytes);
       cluster.run_on_host(endpoint.id, cluster.options.link_delay, [learner_id, seed](Host& host) {
-        host.replica.provide_seed(learner_id, seed, host.cluster.now);
+        host.replica.provide_initial_checkpoint(learner_id, seed, host.cluster.now);
       });
     }
-    void load_seed(Bytes seed, Tick tick) override {
+    void load_initial_checkpoint(Bytes seed, Tick tick) override {
       cluster.run_on_host(endpoint.id, cluster.options.link_delay, [seed, tick](Host& host) {
-        host.replica.finish_seed_load(host.restore_history(seed, tick), host.cluster.now);
+        host.replica.finish_checkpoint_load(host.restore_history(seed, tick), host.cluster.now);
       });
     }
     Status restore_history(ByteSpan seed, Tick tick) {

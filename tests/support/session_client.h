@@ -48,6 +48,9 @@ struct SessionClient {
         receive_datagram(datagram->address, datagram->bytes, now);
       }
     }
+    while (const auto datagram = second_link ? second_link->poll_downlink(now) : std::nullopt) {
+      receive_datagram(datagram->address, datagram->bytes, now);
+    }
     while (reads_events && connection.peek_event() != nullptr) {
       events.push_back(*connection.poll_event());
       event_times.push_back(now);
@@ -56,7 +59,11 @@ struct SessionClient {
       submit_input(draw_test_input(random), now);
     }
     RecordingSink sink;
-    connection.send_datagrams(sink, local_time);
+    RecordingSink second_sink;
+    connection.send_datagrams(sink, local_time, second_link ? &second_sink : nullptr);
+    for (const RecordedDatagram& datagram : second_sink.take_datagrams()) {
+      second_link->push_uplink(datagram.destination, datagram.bytes, now);
+    }
     for (const RecordedDatagram& datagram : sink.take_datagrams()) {
       if (!drops_uplink || !drops_uplink(datagram.destination, datagram.bytes)) {
         link.push_uplink(datagram.destination, datagram.bytes, now);
@@ -87,7 +94,7 @@ struct SessionClient {
       ++undecodable_count;
     }
     connection.acknowledge_baseline(decoder->get_acknowledged_tick(),
-                                    requests_depth ? decoder->get_requested_depth() : 0);
+                                    decoder->get_requested_depth());
   }
 
   void submit_input(const Input& input, TimePoint now) {
@@ -112,6 +119,8 @@ struct SessionClient {
   SeededEntropy entropy;
   Random random;
   LinkModel link;
+  Address second_address = Address::from_ipv4(0xc0a80101, address.port);
+  std::optional<LinkModel> second_link;  // If set, the client uses two paths.
   ClientConnection connection;
   std::optional<SnapshotDecoder> decoder;
   TimePoint start_time;
@@ -128,8 +137,6 @@ struct SessionClient {
   std::vector<Event> events;
   std::vector<TimePoint> event_times;
   std::map<InputSequence, SubmittedInput> inputs;
-  // If false, snapshots repeat all unacknowledged chunks, so their size is steady.
-  bool requests_depth = true;
   std::size_t undecodable_count = 0;
 };
 

@@ -181,7 +181,10 @@ class SessionCluster {
       if (client.is_running && !client.is_frozen) {
         client.run_frame(now);
       }
-      deliver_uplink(client);
+      deliver_uplink(client.link, client.address);
+      if (client.second_link) {
+        deliver_uplink(*client.second_link, client.second_address);
+      }
     }
     if (get_primary().is_running && !is_closed) {
       run_primary();
@@ -194,11 +197,11 @@ class SessionCluster {
     }
   }
 
-  void deliver_uplink(SessionClient& client) {
-    while (const auto datagram = client.link.poll_uplink(now)) {
+  void deliver_uplink(LinkModel& link, const Address& source) {
+    while (const auto datagram = link.poll_uplink(now)) {
       for (SessionReplica& replica : replicas) {
         if (replica.is_running && replica.get_address() == datagram->address) {
-          replica.gateway.handle_datagram(client.address, datagram->bytes, now, now);
+          replica.gateway.handle_datagram(source, datagram->bytes, now, now);
         }
       }
     }
@@ -212,6 +215,8 @@ class SessionCluster {
       for (SessionClient& client : clients) {
         if (client.is_running && client.address == datagram.destination) {
           client.link.push_downlink(replica.get_address(), datagram.bytes, now);
+        } else if (client.second_link && client.second_address == datagram.destination) {
+          client.second_link->push_downlink(replica.get_address(), datagram.bytes, now);
         }
       }
     }

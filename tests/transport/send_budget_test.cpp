@@ -24,6 +24,19 @@ TEST(SendBudgetTest, OnlyASustainedLossOfEventBlocksLowersTheRate) {
   EXPECT_EQ(measure_rate(budget, 100ms, {0.3, 0.4}), 0.4 * SendBudget::kInitialRate);
 }
 
+TEST(SendBudgetTest, OneLateDatagramInAnOutageKeepsTheSendRateButASecondSampleLowersIt) {
+  SendBudget budget;
+  LinkEstimator estimator;
+  const LinkSample sample{
+      .duration = 100ms, .queue_delay = 35ms, .send_rate = 40'000, .delivery_rate = 8000};
+  budget.handle_sample(sample, estimator);
+  EXPECT_GE(budget.get_rate(), 0.9 * sample.send_rate);
+  budget.handle_sample(
+      {.duration = 100ms, .queue_delay = 200ms, .send_rate = 40'000, .delivery_rate = 8000},
+      estimator);
+  EXPECT_LT(budget.get_rate(), 0.6 * sample.send_rate);
+}
+
 TEST(SendBudgetTest, LossOnALinkThatPassesBurstsFasterIsNoOverflow) {
   SendBudget budget;
   LinkEstimator estimator;

@@ -150,6 +150,7 @@ TICKWIRE_GODOT_FUNCTION(set_owner, kForwarder<tw_server_set_owner>)
 TICKWIRE_GODOT_FUNCTION(set_group, kForwarder<tw_server_set_group>)
 TICKWIRE_GODOT_FUNCTION(mark_teleported, kForwarder<tw_server_mark_teleported>)
 TICKWIRE_GODOT_FUNCTION(set_viewer, kForwarder<tw_server_set_viewer>)
+TICKWIRE_GODOT_FUNCTION(follow_player, kForwarder<tw_server_follow_player>)
 TICKWIRE_GODOT_FUNCTION(set_visible_objects, [](tw_server* server, std::uint32_t player,
                                                 std::uint32_t type, const std::vector<Id>& ids) {
   call_server(tw_server_set_visible_objects, server, player, type, ids.data(), ids.size());

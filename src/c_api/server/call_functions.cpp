@@ -272,6 +272,20 @@ tw_status tw_server_set_viewer(tw_server* server, uint32_t player, tw_object_id 
   });
 }
 
+tw_status tw_server_follow_player(tw_server* server, uint32_t player, uint32_t followed_player,
+                                  uint32_t group, int32_t shares_owner_fields) {
+  return change_world(server, [&](World& world) -> Status {
+    TICKWIRE_RETURN_IF_ERROR(check_player(world, player));
+    TICKWIRE_RETURN_IF_ERROR(check_player(world, followed_player));
+    TICKWIRE_RETURN_IF_ERROR(check_range("group", group, kMaxGroup));
+    world.set_viewer(
+        static_cast<PlayerIndex>(player),
+        Viewer::make_follower(static_cast<PlayerIndex>(followed_player),
+                              {static_cast<GroupId>(group), shares_owner_fields != 0}));
+    return {};
+  });
+}
+
 tw_status tw_server_set_visible_objects(tw_server* server, uint32_t player, uint32_t type_index,
                                         const tw_object_id* ids, size_t count) {
   return change_world(server, [&](World& world) -> Status {

@@ -6,6 +6,7 @@
 #include "client/schema_file.h"
 #include "match/game_exception.h"
 #include "runtime/game/viewer_masks.h"
+#include "test_support/fault_commands.h"
 
 using namespace tickwire;
 using namespace tickwire::c_api;
@@ -218,6 +219,7 @@ tw_status tw_server_attach(uint32_t api_version, tw_server** out_server, tw_erro
       return make_error(StatusCode::kInvalidArgument, "api_version is {}, but this library has {}",
                         api_version, TW_SERVER_API_VERSION);
     }
+    install_fault_commands();
     Result<EngineChannel> channel = attach_engine();
     TICKWIRE_RETURN_IF_ERROR(channel);
     *out_server = new tw_server(*std::move(channel));

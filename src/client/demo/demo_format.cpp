@@ -115,6 +115,7 @@ Result<DemoIndex> index_demo(ByteSpan demo) {
   ByteReader reader(demo);
   Result<DemoIndex> index = read_header(reader);
   TICKWIRE_RETURN_IF_ERROR(index);
+  index->header = demo.first(demo.size() - reader.get_remaining().size());
   while (const std::size_t byte_count = reader.get_remaining().size()) {
     if (DemoSegment segment; !read_block(reader, segment) || !add_segment(*index, segment)) {
       index->info.damaged_byte_count += byte_count - reader.get_remaining().size();

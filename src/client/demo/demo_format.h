@@ -19,8 +19,9 @@ struct DemoSegment {
 
 struct DemoIndex {
   DemoInfo info;
+  ByteSpan header;  // Points into the demo, as the segments do.
   std::shared_ptr<const WorldLayout> layout;
-  std::vector<DemoSegment> segments;  // Those with views, by tick. They point into the demo.
+  std::vector<DemoSegment> segments;  // Those with views, by tick.
   std::vector<Event> events;          // By tick.
 };
 

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <cmath>
+#include <deque>
 
 #include "client/demo/demo_format.h"
 #include "client/demo/view_codec.h"
@@ -22,10 +23,51 @@ class DemoPlayer::Implementation {
       : index(std::move(demo_index)),
         from(index.layout),
         to(index.layout),
-        demo_(std::move(demo)),
+        header_(index.header.begin(), index.header.end()),
         listener_(listener),
         codec_(index.layout),
-        reported_view_(index.layout) {}
+        reported_view_(index.layout) {
+    index.header = header_;
+    parts_.push_back({std::move(demo), index.segments.size(), index.events.size()});
+  }
+
+  Result<Tick> append(Bytes demo) {
+    Result<DemoIndex> added = index_demo(demo);
+    TICKWIRE_RETURN_IF_ERROR(added);
+    if (!std::ranges::equal(added->header, header_)) {
+      return Status(StatusCode::kInvalidArgument, "the demo has another schema or viewer");
+    }
+    if (added->info.first_tick <= index.info.last_tick ||
+        (!added->events.empty() && !index.events.empty() &&
+         added->events.front().tick < index.events.back().tick)) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "the demo starts at tick {}, and overlaps the one that ends at tick {}",
+                        added->info.first_tick, index.info.last_tick);
+    }
+    parts_.push_back({std::move(demo), added->segments.size(), added->events.size()});
+    std::ranges::copy(added->segments, std::back_inserter(index.segments));
+    std::ranges::move(added->events, std::back_inserter(index.events));
+    index.info.last_tick = added->info.last_tick;
+    index.info.damaged_byte_count += added->info.damaged_byte_count;
+    return added->info.first_tick;
+  }
+
+  void discard_before(Tick tick) {
+    while (parts_.front().segment_count <= segment_index_ &&
+           index.segments[parts_.front().segment_count - 1].last_tick <
+               std::min(tick, from.get_tick())) {
+      const Part& part = parts_.front();
+      index.segments.erase(
+          index.segments.begin(),
+          index.segments.begin() + static_cast<std::ptrdiff_t>(part.segment_count));
+      index.events.erase(index.events.begin(),
+                         index.events.begin() + static_cast<std::ptrdiff_t>(part.event_count));
+      segment_index_ -= part.segment_count;
+      next_event_index -= std::min(next_event_index, part.event_count);
+      index.info.first_tick = index.segments.front().first_tick;
+      parts_.pop_front();
+    }
+  }
 
   // Makes the first view of a segment both `from` and `to`.
   Status load_segment(std::size_t segment_index) {
@@ -59,13 +101,20 @@ class DemoPlayer::Implementation {
     return status;
   }
 
-  const DemoIndex index;
+  DemoIndex index;
   World from;
   World to;  // Equal to `from` at the demo's end.
   double render_tick = 0;
   std::size_t next_event_index = 0;
 
  private:
+  // The bytes of one call of `open` or `append`.
+  struct Part {
+    Bytes bytes;
+    std::size_t segment_count = 0;
+    std::size_t event_count = 0;
+  };
+
   Status play_to(double tick, bool reports_views) {
     while (static_cast<double>(to.get_tick()) <= tick) {
       from = to;
@@ -124,7 +173,8 @@ class DemoPlayer::Implementation {
     listener_->handle_view(to, changes_);
   }
 
-  Bytes demo_;
+  Bytes header_;
+  std::deque<Part> parts_;
   ClientListener* listener_;
   ViewCodec codec_;
   std::size_t segment_index_ = 0;
@@ -171,6 +221,10 @@ Status DemoPlayer::seek(double render_tick) {
   const Result<double> tick = clamp_tick(get_info(), render_tick);
   return tick.is_ok() ? implementation_->seek(*tick) : tick.get_status();
 }
+
+Result<Tick> DemoPlayer::append(Bytes demo) { return implementation_->append(std::move(demo)); }
+
+void DemoPlayer::discard_before(Tick tick) { implementation_->discard_before(tick); }
 
 std::optional<Event> DemoPlayer::poll_event() {
   const std::vector<Event>& events = implementation_->index.events;

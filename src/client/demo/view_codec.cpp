@@ -4,6 +4,7 @@
 
 #include "client/view/field_math.h"
 #include "common/serialization.h"
+#include "common/varint_word.h"
 #include "world/bit_set.h"
 #include "world/block_comparison.h"
 #include "world/world_access.h"
@@ -15,23 +16,44 @@ namespace {
 // token: the distance from the previous one, times 4, plus one of these codes.
 enum ResidualCode : std::uint8_t { kEnd, kPlusOne, kMinusOne, kExplicit };
 
-// Requires equal sizes that are multiples of 64.
+// Requires equal sizes that are multiples of 64. Calls `visit(index)` for each difference. The
+// codes and lengths are unpredictable, so the loop has no branch on them.
 template <class Value>
 void write_residuals(ByteWriter& writer, std::span<const Value> predicted,
-                     std::span<const Value> actual) {
+                     std::span<const Value> actual, const auto& visit) {
+  std::array<std::byte, kMaxVarintBytes * 2 * 64> buffer;
   std::size_t next_index = 0;
   for (std::size_t base = 0; base < actual.size(); base += 64) {
+    std::byte* end = buffer.data();
     for_each_bit(find_differences(&predicted[base], &actual[base]), base, [&](std::size_t index) {
-      const auto residual = static_cast<std::make_signed_t<Value>>(
-          static_cast<Word>(actual[index]) - static_cast<Word>(predicted[index]));
-      const ResidualCode code = residual == 1 ? kPlusOne : residual == -1 ? kMinusOne : kExplicit;
-      writer.write_varint((index - std::exchange(next_index, index + 1)) * 4 + code);
-      if (code == kExplicit) {
-        writer.write_varint(encode_zigzag(residual));
-      }
+      const std::uint64_t residual = encode_zigzag(static_cast<std::make_signed_t<Value>>(
+          static_cast<Word>(actual[index]) - static_cast<Word>(predicted[index])));
+      // By the zigzag code, which is 1 for -1 and 2 for 1.
+      static constexpr std::array kCodes{kEnd, kMinusOne, kPlusOne, kExplicit};
+      const ResidualCode code = kCodes[std::min<std::uint64_t>(residual, 3)];
+      end = store_varint((index - std::exchange(next_index, index + 1)) * 4 + code, end);
+      end += (store_varint(residual, end) - end) * (code == kExplicit ? 1 : 0);
+      visit(index);
     });
+    if (end != buffer.data()) {
+      writer.write_bytes({buffer.data(), end});
+    }
   }
   writer.write_varint(kEnd);
+}
+
+void predict_motion(Motion motion, Word age, ConstMaskSpan alive, const ColumnPlan& position,
+                    const ColumnPlan& velocity, std::span<std::int32_t> words) {
+  std::int32_t* const positions = words.data() + position.first_word;
+  std::int32_t* const velocities = words.data() + velocity.first_word;
+  for_each_bit(alive, [=, position_mask = position.value_mask,
+                       velocity_mask = velocity.value_mask](std::size_t slot) {
+    const auto speed = static_cast<Word>(velocities[slot]);
+    positions[slot] = static_cast<std::int32_t>(
+        (static_cast<Word>(positions[slot]) + motion.compute_travel(speed, age)) & position_mask);
+    velocities[slot] = static_cast<std::int32_t>(
+        (static_cast<Word>(velocities[slot]) + motion.acceleration * age) & velocity_mask);
+  });
 }
 
 template <class Value>
@@ -124,10 +146,12 @@ void ViewCodec::write_view(ByteWriter& writer, const World& view,
   std::ranges::fill(generations_, 0);
   for_each_bit(view.get_alive_mask().get_words(),
                [&](std::size_t index) { generations_[index] = view.get_id(index).generation; });
-  write_residuals<std::uint16_t>(writer, WorldAccess::get_generations(view_), generations_);
+  write_residuals<std::uint16_t>(writer, WorldAccess::get_generations(view_), generations_,
+                                 [](std::size_t /*index*/) {});
   predict_view(view.get_tick());
-  write_residuals(writer, view_.get_words(), view.get_words());
-  std::ranges::copy(view.get_words(), WorldAccess::get_words(view_).begin());
+  write_residuals(writer, view_.get_words(), view.get_words(),
+                  [words = WorldAccess::get_words(view_),
+                   actual = view.get_words()](std::size_t index) { words[index] = actual[index]; });
 
   const auto viewer_count = static_cast<PlayerIndex>(plan_.layout->viewer_capacity);
   for (PlayerIndex index = 0; index < viewer_count; ++index) {
@@ -166,18 +190,9 @@ void ViewCodec::predict_view(Tick tick) {
   ObjectMask& alive = WorldAccess::get_alive_mask(view_);
   for (const TypePlan& type : plan_.types) {
     for (const Motion& motion : type.motions) {
-      const ColumnPlan& position = type.columns[motion.position_column];
-      const ColumnPlan& velocity = type.columns[motion.velocity_column];
-      view_.for_each(type.id, [&](ObjectId id) {
-        const std::size_t slot = id.index - type.range.first_index;
-        const auto add = [&](const ColumnPlan& column, Word change) {
-          std::int32_t& word = words[column.first_word + slot];
-          word = static_cast<std::int32_t>((static_cast<Word>(word) + change) & column.value_mask);
-        };
-        add(position,
-            motion.compute_travel(static_cast<Word>(words[velocity.first_word + slot]), age));
-        add(velocity, motion.acceleration * age);
-      });
+      predict_motion(motion, age, get_blocks(alive.get_words(), type.range),
+                     type.columns[motion.position_column], type.columns[motion.velocity_column],
+                     words);
     }
   }
   const std::span generations = WorldAccess::get_generations(view_);

@@ -16,6 +16,11 @@ class ClientSocket {
  public:
   using Datagram = NativeSocket::Datagram;
 
+  // See NativeSocket for `interface_name`.
+  explicit ClientSocket(const std::string& interface_name = {})
+      : sockets_{NativeSocket(/*is_ipv4=*/true, interface_name),
+                 NativeSocket(/*is_ipv4=*/false, interface_name)} {}
+
   // Opens the socket of the family of `destination`, or else the other one.
   Status open(const Address& destination);
   // A datagram that cannot be sent counts as lost.
@@ -33,8 +38,7 @@ class ClientSocket {
   bool send_directly(const Address& destination, ByteSpan payload);
   void update_nat64_prefix(TimePoint now);
 
-  std::array<NativeSocket, 2> sockets_{NativeSocket(/*is_ipv4=*/true),
-                                       NativeSocket(/*is_ipv4=*/false)};
+  std::array<NativeSocket, 2> sockets_;
   TimePoint unanswered_time_ = kNever;       // Of the first send after the last datagram arrived.
   std::optional<Nat64Prefix> nat64_prefix_;  // Set once IPv4 has been unreachable.
   std::future<std::vector<Address>> prefix_lookup_;

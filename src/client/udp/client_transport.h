@@ -1,54 +1,43 @@
-// Carries a client's datagrams over UDP, or over WebSocket while UDP gets no answer.
-// docs/websocket.md has the rules.
+// Carries a client's datagrams over UDP, or over WebSocket while UDP gets no answer. A second path
+// has only UDP.
 #pragma once
 
-#include <list>
+#include <memory>
 
 #include "client/udp/client_socket.h"
+#include "client/udp/stream_fallback.h"
 #include "client/udp/websocket_stream.h"
+#include "tickwire/client.h"
 
 namespace tickwire {
 
 // The functions without a comment are those of ClientSocket.
 class ClientTransport {
  public:
-  using Datagram = ClientSocket::Datagram;
+  struct Datagram {
+    Address source;
+    ByteSpan payload;
+    std::size_t path_index = 0;
+  };
 
   Status open(const Address& destination) { return udp_.open(destination); }
-  void send(const Address& destination, ByteSpan payload, TimePoint now);
+  // Replaces the socket of the second path, or closes it if `interface_name` is empty. Changes
+  // nothing if it fails.
+  Status set_second_interface(const std::string& interface_name, const Address& destination);
+  // Drops a datagram of the second path while that has no interface.
+  void send(const OutgoingDatagram& datagram, TimePoint now);
   // `is_stalled` tells that the session lacks snapshots or acknowledgements.
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now, bool is_stalled);
   // Returns when `receive` has work, and at the latest after `timeout`.
   void wait_for_input(Duration timeout);
   // True if the last datagram has arrived over a WebSocket, and UDP is still silent.
-  [[nodiscard]] bool is_using_websocket() const { return is_using_websocket_; }
+  [[nodiscard]] bool is_using_websocket() const { return fallback_.is_using_stream(); }
 
  private:
-  struct Route {
-    Route(const Address& address, TimePoint now)
-        : destination(address), stream(address), open_time(now), send_time(now) {}
-
-    Address destination;
-    WebSocketStream stream;
-    TimePoint open_time;
-    TimePoint send_time;
-  };
-
-  [[nodiscard]] bool is_udp_silent(TimePoint now) const;
-  // Returns true if the route's stream is open.
-  bool send_over_stream(const Address& destination, ByteSpan payload, TimePoint now);
-  std::optional<Datagram> receive_from_streams(TimePoint now);
-
   ClientSocket udp_;
-  std::list<Route> routes_;
-  // Both are the time of the first send after the last arrival.
-  TimePoint udp_unanswered_time_ = kNever;
-  TimePoint stream_unanswered_time_ = kNever;
-  bool is_using_websocket_ = false;
-  bool is_stalled_ = false;
-  Bytes hello_;  // A worker answers it at any time, and changes no state.
-  TimePoint probe_time_;
-  Duration probe_interval_ = 500ms;
+  std::unique_ptr<ClientSocket> second_udp_;
+  StreamFallback fallback_{
+      [](const Address& destination) { return std::make_unique<WebSocketStream>(destination); }};
   std::vector<SocketWait> waits_;
 };
 

@@ -25,14 +25,17 @@ Status NativeSocket::open() {
   NativeAddress wildcard;
   const socklen_t size =
       write_native_address(is_ipv4_ ? Address::from_ipv4(0, 0) : Address(), wildcard);
-  if (handle == kInvalidHandle || bind(handle, &wildcard.generic, size) != 0) {
+  if (handle == kInvalidHandle ||
+      (!interface_name_.empty() && !bind_to_interface(handle, is_ipv4_, interface_name_.c_str())) ||
+      bind(handle, &wildcard.generic, size) != 0) {
     const int error = get_last_error();
     if (handle != kInvalidHandle) {
       close_socket(handle);
     }
     release_socket_library();
-    return make_error(StatusCode::kInternal, "cannot open a UDP socket for IPv{}: {}",
-                      is_ipv4_ ? 4 : 6, std::system_category().message(error));
+    return make_error(StatusCode::kInternal, "cannot open a UDP socket for IPv{}{}{}: {}",
+                      is_ipv4_ ? 4 : 6, interface_name_.empty() ? "" : " on the interface ",
+                      interface_name_, std::system_category().message(error));
   }
   set_option(handle, SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);
   handle_ = static_cast<std::uintptr_t>(handle);

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "tickwire/address.h"
@@ -32,7 +33,9 @@ class NativeSocket {
     kInvalidated,
   };
 
-  explicit NativeSocket(bool is_ipv4) : is_ipv4_(is_ipv4) {}
+  // With an empty `interface_name`, the routing table chooses the interface.
+  NativeSocket(bool is_ipv4, std::string interface_name)
+      : is_ipv4_(is_ipv4), interface_name_(std::move(interface_name)) {}
   NativeSocket(const NativeSocket&) = delete;
   NativeSocket& operator=(const NativeSocket&) = delete;
   ~NativeSocket() { close(); }
@@ -52,6 +55,7 @@ class NativeSocket {
   bool handle_invalidation(int error);
 
   bool is_ipv4_;
+  std::string interface_name_;
   std::optional<std::uintptr_t> handle_;
 };
 

@@ -6,6 +6,7 @@
 #include <ws2tcpip.h>
 #else
 #include <fcntl.h>
+#include <net/if.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -17,6 +18,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <cstdlib>
 #include <cstring>
 #include <span>
 
@@ -107,6 +109,28 @@ inline bool contains_error(int error, const auto& errors) {
 
 inline void set_option(Handle handle, int level, int name, int value) {
   setsockopt(handle, level, name, reinterpret_cast<const char*>(&value), sizeof value);
+}
+
+// Makes the socket send and receive only through the interface `name`, which on Windows is its
+// index as a decimal number. Returns false if that fails.
+inline bool bind_to_interface(Handle handle, [[maybe_unused]] bool is_ipv4, const char* name) {
+#ifdef SO_BINDTODEVICE
+  // The kernel would truncate a longer name.
+  const auto size = static_cast<socklen_t>(std::strlen(name));
+  errno = ENODEV;
+  return size < IF_NAMESIZE && setsockopt(handle, SOL_SOCKET, SO_BINDTODEVICE, name, size) == 0;
+#else
+#ifdef _WIN32
+  const u_long number = std::strtoul(name, nullptr, 10);
+  const u_long index = is_ipv4 ? htonl(number) : number;
+  const int option = is_ipv4 ? IP_UNICAST_IF : IPV6_UNICAST_IF;
+#else
+  const unsigned index = if_nametoindex(name);
+  const int option = is_ipv4 ? IP_BOUND_IF : IPV6_BOUND_IF;
+#endif
+  return index != 0 && setsockopt(handle, is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6, option,
+                                  reinterpret_cast<const char*>(&index), sizeof index) == 0;
+#endif
 }
 
 union NativeAddress {

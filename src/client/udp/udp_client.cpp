@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/udp/client_transport.h"
+#include "client/udp/closing_sender.h"
 #include "common/error.h"
 #include "transport/connect_token.h"
 
@@ -22,29 +22,37 @@ class UdpClient::Implementation {
  public:
   explicit Implementation(Client connecting_client) : client(std::move(connecting_client)) {}
 
-  // Bypasses the link model, whose queue nobody would drain. Sends all rounds of closing datagrams
-  // at once, because it must not block.
+  // Bypasses the link models, whose queues nobody would drain.
   ~Implementation() {
-    link.reset();
+    links.clear();
     if (client.get_state() != ConnectionState::kDisconnected) {
       client.disconnect();
     }
-    for (TimePoint now = read_clock(); now != kNever;
-         now = std::max(now, client.get_next_deadline())) {
-      send(now);
+    send(read_clock());
+    std::vector<ScheduledDatagram> later_datagrams;
+    for (TimePoint time = read_clock(); time != kNever;
+         time = std::max(time, client.get_next_deadline())) {
+      while (const auto datagram = client.poll_datagram(time)) {
+        later_datagrams.push_back({time, datagram->destination,
+                                   Bytes(datagram->payload.begin(), datagram->payload.end()),
+                                   datagram->path_index});
+      }
     }
+    send_in_background(std::move(transport), std::move(later_datagrams));
   }
 
   void send(TimePoint now) {
     while (const auto datagram = client.poll_datagram(now)) {
-      if (link) {
-        link->push_uplink(datagram->destination, datagram->payload, now);
+      if (links.empty()) {
+        transport->send(*datagram, now);
       } else {
-        socket.send(datagram->destination, datagram->payload, now);
+        links[datagram->path_index].push_uplink(datagram->destination, datagram->payload, now);
       }
     }
-    while (const auto datagram = link ? link->poll_uplink(now) : std::nullopt) {
-      socket.send(datagram->address, datagram->bytes, now);
+    for (std::size_t index = 0; index < links.size(); ++index) {
+      while (const auto datagram = links[index].poll_uplink(now)) {
+        transport->send({datagram->address, datagram->bytes, index}, now);
+      }
     }
   }
 
@@ -64,12 +72,13 @@ class UdpClient::Implementation {
     receive_time = now;
     for (int count = 0; count < kMaxDatagramsPerReceive; ++count) {
       const auto datagram =
-          socket.receive(now, client.get_state() == ConnectionState::kReconnecting);
+          transport->receive(now, client.get_state() == ConnectionState::kReconnecting);
       if (!datagram) {
         break;
       }
-      if (link) {
-        link->push_downlink(datagram->source, datagram->payload, arrival_time);
+      if (!links.empty()) {
+        links[datagram->path_index].push_downlink(datagram->source, datagram->payload,
+                                                  arrival_time);
       } else {
         client.handle_datagram(datagram->source, datagram->payload, now);
         // After a long callback, the remaining datagrams are much newer than `now`.
@@ -78,15 +87,18 @@ class UdpClient::Implementation {
         }
       }
     }
-    while (const auto datagram = link ? link->poll_downlink(now) : std::nullopt) {
-      client.handle_datagram(datagram->address, datagram->bytes, now);
+    for (LinkModel& link : links) {
+      while (const auto datagram = link.poll_downlink(now)) {
+        client.handle_datagram(datagram->address, datagram->bytes, now);
+      }
     }
     return now;
   }
 
   Client client;
-  ClientTransport socket;
-  std::optional<LinkModel> link;
+  std::unique_ptr<ClientTransport> transport = std::make_unique<ClientTransport>();
+  Address first_address;         // Of the token.
+  std::vector<LinkModel> links;  // The added link of each path, or none.
   TimePoint receive_time = read_clock();
   bool has_skipped_send = false;
 };
@@ -98,10 +110,10 @@ Result<UdpClient> UdpClient::connect(ClientOptions options, std::string_view tok
   Result<Client> client = Client::connect(std::move(options), token, now);
   TICKWIRE_RETURN_IF_ERROR(client);
   auto implementation = std::make_unique<Implementation>(std::move(*client));
-  TICKWIRE_RETURN_IF_ERROR(
-      implementation->socket.open(parse_connect_token(token)->addresses.front()));
-  if (added_link) {
-    implementation->link.emplace(*added_link, SystemEntropy().draw_id(), now);
+  implementation->first_address = parse_connect_token(token)->addresses.front();
+  TICKWIRE_RETURN_IF_ERROR(implementation->transport->open(implementation->first_address));
+  while (added_link && implementation->links.size() < 2) {
+    implementation->links.emplace_back(*added_link, SystemEntropy().draw_id(), now);
   }
   return UdpClient(std::move(implementation));
 }
@@ -115,7 +127,16 @@ UdpClient& UdpClient::operator=(UdpClient&&) noexcept = default;
 Client& UdpClient::get_client() { return implementation_->client; }
 const Client& UdpClient::get_client() const { return implementation_->client; }
 
-bool UdpClient::is_using_websocket() const { return implementation_->socket.is_using_websocket(); }
+bool UdpClient::is_using_websocket() const {
+  return implementation_->transport->is_using_websocket();
+}
+
+Status UdpClient::set_second_interface(std::string_view name) {
+  TICKWIRE_RETURN_IF_ERROR(implementation_->transport->set_second_interface(
+      std::string(name), implementation_->first_address));
+  implementation_->client.set_second_path_enabled(!name.empty());
+  return {};
+}
 
 TimePoint UdpClient::receive() { return implementation_->receive(); }
 
@@ -125,12 +146,12 @@ void UdpClient::wait(Duration timeout) {
   const Client& client = implementation_->client;
   TimePoint deadline = std::min({read_clock() + std::clamp<Duration>(timeout, 0s, 1h),
                                  client.get_next_deadline(), client.get_next_input_time()});
-  if (const std::optional<LinkModel>& link = implementation_->link) {
-    deadline = std::min({deadline, link->get_next_uplink_time(), link->get_next_downlink_time()});
+  for (const LinkModel& link : implementation_->links) {
+    deadline = std::min({deadline, link.get_next_uplink_time(), link.get_next_downlink_time()});
   }
   // The client uses TimePoint::min() for "at once", which would overflow in a subtraction.
   const TimePoint now = read_clock();
-  implementation_->socket.wait_for_input(std::max(deadline, now) - now);
+  implementation_->transport->wait_for_input(std::max(deadline, now) - now);
 }
 
 }  // namespace tickwire

@@ -1,27 +1,25 @@
 // The client's end of a WebSocket to one worker, with one datagram per message.
 #pragma once
 
+#include "client/udp/datagram_stream.h"
 #include "client/udp/native_socket.h"
 #include "tickwire/random.h"
 
 namespace tickwire {
 
-// Non-blocking. Its peer is a node, and the datagrams authenticate themselves, so it has the part
+// Its peer is a node, and the datagrams authenticate themselves, so it has the part
 // of RFC 6455 that a node uses: unfragmented binary messages.
-class WebSocketStream {
+class WebSocketStream final : public DatagramStream {
  public:
-  // Starts connecting.
   explicit WebSocketStream(const Address& destination);
   WebSocketStream(const WebSocketStream&) = delete;
   WebSocketStream& operator=(const WebSocketStream&) = delete;
-  ~WebSocketStream();
+  ~WebSocketStream() override;
 
-  [[nodiscard]] bool is_open() const { return state_ == State::kOpen; }
-  [[nodiscard]] bool has_failed() const { return state_ == State::kFailed; }
-  // While the stream cannot send, it keeps only the newest datagram.
-  void send(ByteSpan payload);
-  // Also continues the handshake and the output. The payload is valid until the next call.
-  std::optional<ByteSpan> receive();
+  [[nodiscard]] bool is_open() const override { return state_ == State::kOpen; }
+  [[nodiscard]] bool has_failed() const override { return state_ == State::kFailed; }
+  void send(ByteSpan payload) override;
+  std::optional<ByteSpan> receive() override;
   void list_waits(std::vector<SocketWait>& waits) const;
 
  private:

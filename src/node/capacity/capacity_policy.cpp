@@ -28,10 +28,18 @@ constexpr double kHighLoadEnd = 0.47;
 // tick rate.
 constexpr Duration kMaxFullRateQueueDelay = 13ms;
 
+constexpr Duration kMinRateInterval = Duration(1s) / kMinSnapshotRate;
+// With a smaller load of the snapshots at kMinSnapshotRate, skipping them saves too little.
+constexpr double kMinSheddableLoad = 0.15;
+
 // Above this load at the full rate, a worker is close to lowering its rate.
 constexpr double kHandoverLoad = 0.9;
 // The successor's load after a handover must be this much below the sender's load before it.
 constexpr double kMinHandoverGain = 0.03;
+
+// A worker that sheds snapshots may move a primary to one that then sheds fewer, if the ratio of
+// their loads stays below this.
+constexpr double kMaxSuccessorLoadRatio = 0.75;
 
 // The reserve for takeovers is capped by the amount by which the full-rate load exceeds kMaxLoad.
 // So a worker whose work fits at the full rate reserves only kMinReserve.
@@ -97,18 +105,42 @@ Headroom get_headroom(const CapacityInput& input, double committed_load) {
           .only_standby = 1 - current_load};
 }
 
+// The costs are quantiles, so they miss the stalls of a shared host and follow a slower core late.
+// If even kMinSnapshotRate does not fit, a view that is two intervals old is better than a backlog
+// that grows to seconds.
+void plan_backlog(const CapacityInput& input, CapacityPlan& plan) {
+  plan.max_encode_interval = kMinRateInterval / 2;
+  plan.is_behind = input.tick_backlog > kMinRateInterval;
+  if (!plan.is_behind) {
+    return;
+  }
+  plan.load_rate_limit = plan.snapshot_rate_limit = kMinSnapshotRate;
+  plan.is_highly_loaded = true;
+  // A backlog also follows a short pause, which must not refuse the players of admitted matches.
+  plan.headroom = {.seat = plan.headroom.seat, .only_standby = plan.headroom.only_standby};
+  plan.spare_capacity = 0;
+  if (input.recent_costs.snapshot * input.current.hosted.count_snapshots(kMinSnapshotRate) >
+      kMinSheddableLoad) {
+    plan.max_encode_interval =
+        std::clamp(input.tick_backlog / 2, kMinRateInterval / 2, 2 * kMinRateInterval);
+  }
+}
+
 void plan_handover(const CapacityInput& input, CapacityPlan& plan) {
   const Demand& demand = input.current.hosted;
   const double min_rate_load = input.steady_costs.project_load(demand, kMinSnapshotRate);
   plan.load = input.steady_costs.project_load(demand, kMaxSnapshotRateLimit);
   plan.max_successor_load = kMaxLoad - kMinHandoverGain;
-  if (min_rate_load > kMaxLoad) {
+  // An only primary would take its backlog along.
+  const bool has_several_primaries = demand.primary_ticks > demand.get_max_tick_rate();
+  if (min_rate_load > kMaxLoad || (plan.is_behind && has_several_primaries)) {
     plan.handover_reason = HandoverReason::kOverload;
   } else if (input.is_slow) {
     plan.handover_reason = HandoverReason::kSlowMachine;
   } else if (plan.load > kHandoverLoad || min_rate_load > kRampStartLoad) {
     plan.handover_reason = HandoverReason::kHighLoad;
-    plan.max_successor_load = std::min(plan.load, kMaxLoad) - kMinHandoverGain;
+    plan.max_successor_load = std::max(std::min(plan.load, kMaxLoad) - kMinHandoverGain,
+                                       plan.load * kMaxSuccessorLoadRatio);
   }
 }
 
@@ -124,10 +156,11 @@ CapacityPlan plan_capacity(const CapacityInput& input) {
   plan_rate(input, occupied_load, plan);
   plan.is_highly_loaded = costs.project_load(input.current.hosted, kMaxSnapshotRateLimit) >
                           (input.was_highly_loaded ? kHighLoadEnd : kHighLoadStart);
-  plan.coalesces_events = plan.is_highly_loaded || input.is_congested;
   plan.headroom = get_headroom(input, committed_load);
   plan.admitted_load = costs.project_load(input.admitted.hosted, kMaxSnapshotRateLimit);
   plan.spare_capacity = std::max(kRampStartLoad - plan.admitted_load, 0.0);
+  plan_backlog(input, plan);
+  plan.coalesces_events = plan.is_highly_loaded || input.is_congested;
   plan_handover(input, plan);
   return plan;
 }

@@ -26,6 +26,8 @@ struct CapacityInput {
   bool has_creation_burst = false;
   // It lowers the snapshot rate, but causes no refusal and no handover.
   double flood_load = 0;
+  // For how long ticks have waited, at least, while the worker has had no idle time.
+  Duration tick_backlog{};
   // From PeerDelay.
   Duration queue_delay{};
   bool is_congested = false;
@@ -48,6 +50,10 @@ struct Headroom {
 struct CapacityPlan {
   int load_rate_limit = kMaxSnapshotRateLimit;      // The rate that the load allows.
   int snapshot_rate_limit = kMaxSnapshotRateLimit;  // Lower while the network has a queue.
+  // The worker cannot keep its schedule, whatever its costs predict. It admits nothing.
+  bool is_behind = false;
+  // A primary that is behind its schedule skips snapshots, but not for longer than this.
+  Duration max_encode_interval{};
   // If set, the worker omits work that only shortens the event lag.
   bool is_highly_loaded = false;
   bool coalesces_events = false;

@@ -29,6 +29,9 @@ constexpr int kPeerMeanSampleCount = 32;
 constexpr double kMaxSampleScore = 3;
 constexpr double kSlowScore = 20;
 constexpr Duration kSlownessMemory = 15s;
+constexpr int kFirstTakeoverDivisor = 8;
+
+Duration get_latency_limit(Duration peer_latency) { return peer_latency * 3 / 2 + kLatencyMargin; }
 
 }  // namespace
 
@@ -131,6 +134,12 @@ void PeerDelay::add_probe_timeout(Duration timeout, TimePoint now) {
 }
 
 void PeerDelay::add_probe_sample(Duration latency, Duration peer_latency, TimePoint now) {
+  // The peer has become as slow, so the score is from a delay of the whole network.
+  if (probe_sample_count_ > 0 &&
+      std::min(latency, peer_latency) > get_latency_limit(mean_peer_latency_) &&
+      latency <= get_latency_limit(peer_latency)) {
+    slowness_score_ = 0;
+  }
   probe_sample_count_ = std::min(probe_sample_count_ + 1, kPeerMeanSampleCount);
   mean_peer_latency_ += (peer_latency - mean_peer_latency_) / probe_sample_count_;
   last_peer_latency_ = peer_latency;
@@ -140,7 +149,7 @@ void PeerDelay::add_probe_sample(Duration latency, Duration peer_latency, TimePo
 // A cumulative sum test: a large excess is detected within a few samples, and a small one later.
 void PeerDelay::update_slowness_score(Duration latency, TimePoint now) {
   // The mean alone would lag when the whole network becomes slow at once.
-  const Duration limit = std::max(mean_peer_latency_, last_peer_latency_) * 3 / 2 + kLatencyMargin;
+  const Duration limit = get_latency_limit(std::max(mean_peer_latency_, last_peer_latency_));
   // A queue adds the same delay to a long path as to a short one.
   const Duration unit = std::min(limit, kMinQueueDelay);
   const double excess =
@@ -149,7 +158,7 @@ void PeerDelay::update_slowness_score(Duration latency, TimePoint now) {
   suspicion_start_time_ = slowness_score_ > 0 ? suspicion_start_time_ : now - latency;
   slowness_score_ = std::clamp(slowness_score_ + excess, 0.0, kSlowScore);
   if (is_slow()) {
-    slow_time_ = now;
+    slow_end_time_ = now + kSlownessMemory;
   }
 }
 
@@ -161,8 +170,20 @@ bool PeerDelay::is_slow() const { return slowness_score_ >= kSlowScore && is_sus
 
 void PeerDelay::record_handover() { slowness_score_ /= 2; }
 
-bool PeerDelay::was_slow_recently(TimePoint now) const {
-  return slow_time_ >= now - kSlownessMemory;
+void PeerDelay::record_takeover(TimePoint now) {
+  const bool is_repeated =
+      takeover_time_ < now - kMemoryDuration && takeover_time_ > now - kSlownessMemory;
+  takeover_time_ = now;
+  slow_end_time_ =
+      std::max(slow_end_time_, now + kSlownessMemory / (is_repeated ? 1 : kFirstTakeoverDivisor));
 }
+
+void PeerDelay::record_stall(TimePoint now) {
+  if (takeover_time_ > now - kSlownessMemory) {
+    slow_end_time_ = std::max(slow_end_time_, takeover_time_ + kSlownessMemory);
+  }
+}
+
+bool PeerDelay::was_slow_recently(TimePoint now) const { return now <= slow_end_time_; }
 
 }  // namespace tickwire

@@ -33,8 +33,12 @@ class PeerDelay {
   // Halves the slowness score, so that the next handover needs new samples.
   void record_handover();
   // A takeover has replaced one of this worker's primaries. The stalls that cause this are too
-  // rare for the probes, and the worker then looks idle, so load would move straight back.
-  void record_takeover(TimePoint now) { slow_time_ = now; }
+  // rare for the probes, and the worker then looks idle, so load would move straight back. It
+  // counts as slow only briefly unless it stalls again, because the other workers may need its
+  // capacity.
+  void record_takeover(TimePoint now);
+  // This worker has not run for about as long as causes a takeover.
+  void record_stall(TimePoint now);
   // Call about ten times a second.
   void update(TimePoint now);
 
@@ -100,8 +104,9 @@ class PeerDelay {
   TimePoint score_time_ = TimePoint::min();  // The time of the score's last sample.
   Duration last_peer_latency_{};
   Duration mean_peer_latency_{};
-  int probe_sample_count_ = 0;              // Up to the length of the mean.
-  TimePoint slow_time_ = TimePoint::min();  // The last sample at which `is_slow` was true.
+  int probe_sample_count_ = 0;                  // Up to the length of the mean.
+  TimePoint slow_end_time_ = TimePoint::min();  // Of `was_slow_recently`.
+  TimePoint takeover_time_ = TimePoint::min();  // The last one.
 };
 
 }  // namespace tickwire

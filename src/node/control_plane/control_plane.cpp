@@ -2,6 +2,7 @@
 
 #include "node/directory/node_directory.h"
 #include "node/outbox/outbox.h"
+#include "node/requests/broadcast_service.h"
 #include "node/requests/request_router.h"
 #include "node/services/worker_stopped.h"
 #include "node/voting/match_locator.h"
@@ -12,8 +13,9 @@ namespace tickwire {
 class ControlPlane::Implementation final : private PeerReceiver {
  public:
   Implementation(WorkerOptions options, const std::vector<WorkerEndpoint>& workers,
-                 const GameDefinition& game, ServiceIo& io, TimePoint now)
-      : context(std::move(options), game, io, now), directory(context, workers) {
+                 const GameDefinition& game, ServiceIo& io, TimePoint now,
+                 NodeRecordPool* record_pool)
+      : context(std::move(options), game, io, now), directory(context, workers, record_pool) {
     context.messages.subscribe<WorkerStopped>([this](const WorkerStopped& message) {
       stopped_worker_count_ += message.uncordon_count == uncordon_count_ ? 1 : 0;
     });
@@ -65,7 +67,8 @@ class ControlPlane::Implementation final : private PeerReceiver {
 
   // Otherwise, overlapping requests could keep a drained node from ever becoming idle.
   [[nodiscard]] bool refuses_requests(TimePoint now) const {
-    return is_deregistering_ || (has_started_stopping_ && is_empty() && now >= min_stop_time);
+    return is_deregistering_ || (has_started_stopping_ && is_empty() &&
+                                 now >= std::max(min_stop_time, broadcasts.get_min_stop_time()));
   }
 
   ServiceContext context;
@@ -75,6 +78,7 @@ class ControlPlane::Implementation final : private PeerReceiver {
   OutcomeRecovery recovery{context, voters, locator};
   Outbox outbox{context, voters};
   RequestRouter router{context, locator};
+  BroadcastService broadcasts{context, locator};
   TimePoint min_stop_time = TimePoint::min();
   bool is_stopped = false;
 
@@ -127,9 +131,10 @@ class ControlPlane::Implementation final : private PeerReceiver {
 };
 
 ControlPlane::ControlPlane(WorkerOptions options, const std::vector<WorkerEndpoint>& workers,
-                           const GameDefinition& game, ServiceIo& io, TimePoint now)
-    : implementation_(
-          std::make_unique<Implementation>(std::move(options), workers, game, io, now)) {}
+                           const GameDefinition& game, ServiceIo& io, TimePoint now,
+                           NodeRecordPool* record_pool)
+    : implementation_(std::make_unique<Implementation>(std::move(options), workers, game, io, now,
+                                                       record_pool)) {}
 
 ControlPlane::~ControlPlane() = default;
 
@@ -163,6 +168,14 @@ void ControlPlane::handle_control_request(ControlRequest request, ResponseCallba
   }
   implementation_->run_call(
       now, [&] { implementation_->router.handle_request(std::move(request), std::move(respond)); });
+}
+
+void ControlPlane::handle_segment_request(SegmentRequest request,
+                                          std::function<void(SegmentResponse)> respond,
+                                          TimePoint now) {
+  implementation_->run_call(now, [&] {
+    implementation_->broadcasts.handle_request(std::move(request), std::move(respond));
+  });
 }
 
 bool ControlPlane::run_next_task(TimePoint now) {

@@ -4,12 +4,15 @@
 
 #include <memory>
 
+#include "node/broadcast/broadcast_segment.h"
 #include "node/services/control.h"
 #include "node/services/service_io.h"
 #include "node/services/worker_options.h"
 #include "tickwire/game.h"
 
 namespace tickwire {
+
+class NodeRecordPool;
 
 struct ControlPlaneStats {
   std::size_t outbox_file_count = 0;
@@ -31,9 +34,10 @@ class ControlPlane {
   using ResponseCallback = std::function<void(ControlResponse)>;
 
   // `options.endpoint` has an id and a peer address of its own. `workers` are the endpoints of the
-  // node's workers, by index. `game` and `io` must outlive the control plane.
+  // node's workers, by index. `game`, `io` and any `record_pool` must outlive the control plane.
   ControlPlane(WorkerOptions options, const std::vector<WorkerEndpoint>& workers,
-               const GameDefinition& game, ServiceIo& io, TimePoint now);
+               const GameDefinition& game, ServiceIo& io, TimePoint now,
+               NodeRecordPool* record_pool = nullptr);
   ~ControlPlane();
 
   // May overwrite the datagram's bytes.
@@ -45,6 +49,9 @@ class ControlPlane {
   // Calls `respond` exactly once, possibly before returning: within 5 s, except for a creation
   // whose game is loading. `respond` must not call the control plane.
   void handle_control_request(ControlRequest request, ResponseCallback respond, TimePoint now);
+  // The same, for a segment of a broadcast. The caller has verified the credential.
+  void handle_segment_request(SegmentRequest request, std::function<void(SegmentResponse)> respond,
+                              TimePoint now);
 
   // Runs one timer that is due. Returns false if none was.
   bool run_next_task(TimePoint now);

@@ -12,7 +12,6 @@ namespace tickwire {
 namespace {
 
 constexpr std::size_t kMaxProbeCount = 8;
-constexpr Duration kProbeTimeout = 300ms;
 constexpr Duration kMinCheckInterval = 2s;
 constexpr Duration kReportInterval = 1min;
 // A rejection is a header and a tag of zeros. Every other datagram is longer.
@@ -64,7 +63,7 @@ void KeyMonitor::start_check() {
        context_.nodes->shuffle_nodes(context_.io.get_entropy().draw_id())) {
     if (probes_.size() < kMaxProbeCount && node->get_name() != context_.options.endpoint.node) {
       probes_[node->control_plane.id] = {node->get_name()};
-      context_.rpc.call(node->control_plane, PingNodeRequest(), {kProbeTimeout},
+      context_.rpc.call(node->control_plane, PingNodeRequest(), {kDirectoryCallTimeout},
                         [this, id = node->control_plane.id](const Result<std::monostate>& answer) {
                           handle_probe_outcome(id, answer.get_status().get_code());
                         });

@@ -8,7 +8,6 @@ namespace tickwire {
 namespace {
 
 constexpr std::size_t kMaxPeersPerAnnouncement = 128;
-constexpr Duration kAnnouncementTimeout = 300ms;
 
 // Both directions carry an encoded NodeRecord. Nodes of different releases exchange this.
 struct ExchangeRecordsRequest {
@@ -35,17 +34,18 @@ NodeAnnouncer::NodeAnnouncer(ServiceContext& context, const NodeRecord& own_reco
 void NodeAnnouncer::announce_record(std::function<void()> finish) {
   std::map<WorkerId, std::uint64_t> sequences;  // Omits the runs that are no longer listed.
   std::vector<const NodeRecord*> peers;
+  std::vector<const NodeRecord*> outdated_peers;
   for (const NodeRecord* node :
        context_.nodes->shuffle_nodes(context_.io.get_entropy().draw_id())) {
-    const WorkerId id = node->control_plane.id;
-    sequences[id] = confirmed_sequences_[id];
-    if (node->get_name() != own_record_.get_name() && sequences[id] < own_record_.sequence) {
-      peers.push_back(node);
+    auto entry = confirmed_sequences_.extract(node->control_plane.id);
+    const std::uint64_t sequence = entry ? entry.mapped() : 0;
+    sequences.insert(std::move(entry));
+    if (node->get_name() != own_record_.get_name() && sequence < own_record_.sequence) {
+      (sequence == 0 ? peers : outdated_peers).push_back(node);
     }
   }
-  std::ranges::stable_partition(
-      peers, [&](const NodeRecord* node) { return sequences[node->control_plane.id] == 0; });
   confirmed_sequences_ = std::move(sequences);
+  peers.insert(peers.end(), outdated_peers.begin(), outdated_peers.end());
   peers.resize(std::min(peers.size(), kMaxPeersPerAnnouncement));
   scatter_gather<bool>(
       peers,
@@ -68,7 +68,7 @@ void NodeAnnouncer::query_node(const NodeRecord& node) {
 void NodeAnnouncer::call_peer(const WorkerEndpoint& peer, const Callback<bool>& finish,
                               bool is_successor) {
   context_.rpc.call(peer, ExchangeRecordsRequest{encode_node_record(own_record_), is_successor},
-                    {kAnnouncementTimeout},
+                    {kDirectoryCallTimeout},
                     [this, successor = peer, finish,
                      sequence = own_record_.sequence](const Result<Bytes>& response) mutable {
                       const WorkerId called_id =

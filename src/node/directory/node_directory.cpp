@@ -40,10 +40,12 @@ bool has_room(const std::vector<WorkerRecord>& workers) {
 
 class NodeDirectory::Implementation {
  public:
-  Implementation(ServiceContext& context, const std::vector<WorkerEndpoint>& workers)
+  Implementation(ServiceContext& context, const std::vector<WorkerEndpoint>& workers,
+                 NodeRecordPool* record_pool)
       : context_(context),
         own_record_(make_own_record(context, workers)),
         current_workers_(own_record_.workers),
+        table_(record_pool),
         registration_(context, own_record_, table_, [this] { handle_registration_progress(); }),
         announcer_(context, own_record_, std::bind_front(&Implementation::merge_peer_record, this)),
         key_monitor_(context,
@@ -62,7 +64,6 @@ class NodeDirectory::Implementation {
   }
 
   KeyMonitor& get_key_monitor() { return key_monitor_; }
-  [[nodiscard]] const NodeRegistration& get_registration() const { return registration_; }
 
   [[nodiscard]] bool is_ready() const {
     return has_joined_ && !is_unlisted_ && own_record_.is_active() &&
@@ -279,8 +280,9 @@ class NodeDirectory::Implementation {
   bool is_saving_suspended_ = true;  // While the file is read or written, and shortly afterwards.
 };
 
-NodeDirectory::NodeDirectory(ServiceContext& context, const std::vector<WorkerEndpoint>& workers)
-    : implementation_(std::make_unique<Implementation>(context, workers)) {}
+NodeDirectory::NodeDirectory(ServiceContext& context, const std::vector<WorkerEndpoint>& workers,
+                             NodeRecordPool* record_pool)
+    : implementation_(std::make_unique<Implementation>(context, workers, record_pool)) {}
 
 NodeDirectory::~NodeDirectory() = default;
 
@@ -297,9 +299,5 @@ void NodeDirectory::deregister(std::function<void()> callback) {
 }
 
 bool NodeDirectory::is_ready() const { return implementation_->is_ready(); }
-
-bool NodeDirectory::is_store_available() const {
-  return implementation_->get_registration().is_store_available().value_or(false);
-}
 
 }  // namespace tickwire

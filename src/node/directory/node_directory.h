@@ -6,12 +6,16 @@
 
 namespace tickwire {
 
+class NodeRecordPool;
+
 // Also serves the node's health requests, and checks its cluster keys.
 class NodeDirectory {
  public:
   // `context` is the control plane's, and must outlive the directory. Construct it before anything
-  // that submits a long archive task, because it reads the saved list on that thread.
-  NodeDirectory(ServiceContext& context, const std::vector<WorkerEndpoint>& workers);
+  // that submits a long archive task, because it reads the saved list on that thread. `record_pool`
+  // may be null.
+  NodeDirectory(ServiceContext& context, const std::vector<WorkerEndpoint>& workers,
+                NodeRecordPool* record_pool);
   ~NodeDirectory();
 
   // `datagram` came from `source` and has failed authentication.
@@ -26,8 +30,6 @@ class NodeDirectory {
   // True while the node is active, has its name to itself, knows its peers from the store or from
   // its disk, and has their cluster keys.
   [[nodiscard]] bool is_ready() const;
-  // True if the last heartbeat succeeded.
-  [[nodiscard]] bool is_store_available() const;
 
  private:
   class Implementation;

@@ -5,18 +5,19 @@
 namespace tickwire {
 namespace {
 
-// These two bound the store's load at any cluster size. journal/node-directory.md has the figures.
-constexpr double kMaxCyclesPerSecond = 1000;
+// These two bound the store's load. journal/node-directory.md has the figures.
+constexpr double kMaxCyclesPerSecond = 50;
 constexpr double kMaxRowsPerSecond = 25'000;  // For changes of load, and again for full lists.
 constexpr Duration kMinCycleInterval = 1s;
+constexpr Duration kMaxCycleInterval = 20s;
 constexpr int kMaxRequestedCyclesPerInterval = 10;
 // A full list repairs what the incremental ones have missed.
 constexpr Duration kMinFullListInterval = 30s;
 constexpr Duration kSilenceBeforeRemoval = 10min;
 // The time that the other nodes get for a heartbeat after an outage of the store.
 constexpr Duration kRegistrationGracePeriod = 1min;
-constexpr int kCyclesPerTimeToLive = 10;
-constexpr Duration kOwnerProbeTimeout = 300ms;
+constexpr Duration kMinTimeToLive = 10s;
+constexpr int kCyclesPerTimeToLive = 4;
 // An owner that has answered before keeps its name through a short pause.
 constexpr Duration kKnownOwnerProbeTimeout = 5s;
 
@@ -26,27 +27,28 @@ Duration get_broadcast_interval(std::size_t node_count) {
   return from_seconds(static_cast<double>(node_count * node_count) / kMaxRowsPerSecond);
 }
 
+Duration get_cycle_interval(std::size_t node_count) {
+  return std::clamp(from_seconds(static_cast<double>(node_count) / kMaxCyclesPerSecond),
+                    kMinCycleInterval, kMaxCycleInterval);
+}
+
 NodeRegistration::NodeRegistration(ServiceContext& context, const NodeRecord& own_record,
                                    NodeTable& table, std::function<void()> handle_progress)
     : context_(context),
       own_record_(own_record),
       table_(table),
       handle_progress_(std::move(handle_progress)),
+      cycle_interval_(kMinCycleInterval),
       last_full_list_time_(context.get_now()),
       last_failure_time_(context.get_now()) {
   request_cycle();
-}
-
-Duration NodeRegistration::get_cycle_interval() const {
-  const auto node_count = static_cast<double>(context_.nodes->get_nodes().size());
-  return std::max(kMinCycleInterval, from_seconds(node_count / kMaxCyclesPerSecond));
 }
 
 void NodeRegistration::request_cycle() {
   if (is_cycle_running_) {
     is_cycle_requested_ = true;
   } else {
-    schedule_cycle(cycle_start_time_ + get_cycle_interval() / kMaxRequestedCyclesPerInterval);
+    schedule_cycle(cycle_start_time_ + cycle_interval_ / kMaxRequestedCyclesPerInterval);
   }
 }
 
@@ -66,6 +68,7 @@ void NodeRegistration::start_cycle() {
   is_cycle_running_ = true;
   next_cycle_time_ = kNever;
   cycle_start_time_ = context_.get_now();
+  cycle_interval_ = get_cycle_interval(context_.nodes->get_nodes().size());
   const bool is_full_list = cycle_start_time_ >= next_full_list_time_;
   context_.store.submit(StoreListNodes{is_full_list ? WallTime() : cursor_},
                         [this, is_full_list](const Result<StoredNodes>& rows) {
@@ -112,7 +115,7 @@ void NodeRegistration::handle_rows(const StoredNodes& rows, bool is_full_list) {
 
 void NodeRegistration::probe_name_owner(const NodeRecord& owner) {
   context_.rpc.call(owner.control_plane, PingNodeRequest{},
-                    {name_owner_ ? kKnownOwnerProbeTimeout : kOwnerProbeTimeout},
+                    {name_owner_ ? kKnownOwnerProbeTimeout : kDirectoryCallTimeout},
                     [this, owner](const Result<std::monostate>& answer) {
                       // At the start, a silent owner is this node's previous run on another
                       // machine.
@@ -149,7 +152,7 @@ void NodeRegistration::write_record() {
   if (own_record_.state != MembershipState::kDeregistered) {
     context_.store.submit(
         StoreHeartbeat{own_record_.get_name(), run_id, encode_node_record(own_record_),
-                       kCyclesPerTimeToLive * get_cycle_interval()},
+                       std::max(kMinTimeToLive, kCyclesPerTimeToLive * cycle_interval_)},
         finish);
   } else if (stored_sequence_ != own_record_.sequence) {
     context_.store.submit(StoreDeregisterNode{own_record_.get_name(), run_id}, finish);
@@ -171,7 +174,11 @@ void NodeRegistration::finish_cycle(const Status& status) {
   is_store_available_ = status.is_ok();
   is_cycle_running_ = false;
   const bool is_first_heartbeat = status.is_ok() && stored_sequence_ != 0 && !is_registered_;
-  schedule_cycle(is_first_heartbeat ? now : now + context_.draw_delay(get_cycle_interval()));
+  const Duration retry_interval =
+      std::max(kMinCycleInterval, cycle_interval_ / kMaxRequestedCyclesPerInterval);
+  schedule_cycle(is_first_heartbeat ? now
+                                    : now + context_.draw_delay(status.is_ok() ? cycle_interval_
+                                                                               : retry_interval));
   if (std::exchange(is_cycle_requested_, false)) {
     request_cycle();
   }

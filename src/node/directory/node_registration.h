@@ -8,6 +8,8 @@ namespace tickwire {
 
 // Returns the time in which each of `node_count` nodes may cause one read of a record by all.
 [[nodiscard]] Duration get_broadcast_interval(std::size_t node_count);
+// Returns the mean time between two heartbeats of one of `node_count` nodes.
+[[nodiscard]] Duration get_cycle_interval(std::size_t node_count);
 
 // Each cycle reads the changes, checks that no other process has the node's name, and then writes
 // a heartbeat. The first registration, a restart and a restored store need nothing else.
@@ -35,7 +37,6 @@ class NodeRegistration {
   void probe_name_owner(const NodeRecord& owner);
   void write_record();
   void finish_cycle(const Status& status);
-  [[nodiscard]] Duration get_cycle_interval() const;
 
   ServiceContext& context_;
   const NodeRecord& own_record_;
@@ -44,6 +45,7 @@ class NodeRegistration {
   std::optional<NodeRecord> name_owner_;  // Another process that has this name, and answers.
   WallTime cursor_{};
   std::uint64_t stored_sequence_ = 0;
+  Duration cycle_interval_;  // Fixed for one cycle, because its heartbeat's expiry depends on it.
   TimePoint cycle_start_time_ = TimePoint::min();
   TimePoint next_cycle_time_ = kNever;
   TimePoint last_full_list_time_;

@@ -1,6 +1,7 @@
 // Decides when each entry is reported to the store, and acts on its receipt.
 #include <algorithm>
 
+#include "node/directory/node_registration.h"
 #include "node/outbox/outbox.h"
 
 namespace tickwire {
@@ -12,6 +13,8 @@ constexpr Duration kRejectionRetryDelay = 10s;
 constexpr Duration kReportIntervalPerMatch = 100ms;
 // These retained matches are exempt from that bound.
 constexpr std::size_t kNewestMatchCount = 8;
+constexpr Duration kMinPassInterval = 5s;
+constexpr int kHeartbeatsPerPass = 2;
 
 }  // namespace
 
@@ -222,7 +225,9 @@ void Outbox::poll_pass() {
     }
     start_pass();
   }
-  context_.scheduler.run_after(5s, [this] { poll_pass(); });
+  const Duration interval =
+      kHeartbeatsPerPass * get_cycle_interval(context_.nodes->get_nodes().size());
+  context_.scheduler.run_after(std::max(kMinPassInterval, interval), [this] { poll_pass(); });
 }
 
 MatchReport Outbox::make_report(const Entry& entry) const {

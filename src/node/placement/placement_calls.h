@@ -5,6 +5,7 @@
 
 #include "match/match_spec.h"
 #include "node/directory/directory_client.h"
+#include "replication/standby_rank.h"
 
 namespace tickwire {
 
@@ -33,7 +34,8 @@ struct LoadReport {
   bool is_eligible = false;  // False if the worker is short of disk, for example.
   bool has_capacity = false;
   double score = 0;
-  TICKWIRE_FIELDS(is_eligible, has_capacity, score)
+  StandbyRank rank{};
+  TICKWIRE_FIELDS(is_eligible, has_capacity, score, rank)
 };
 
 struct ProbeLoadRequest {

@@ -36,6 +36,20 @@ void move_best_to_front(std::vector<ProbeTarget>& targets, std::size_t count, co
   }
 }
 
+void move_preferred_to_front(const NodeList& nodes, const PlacementConstraints& constraints,
+                             std::vector<ProbeTarget>& targets) {
+  const NodeRecord* const node = nodes.find_node(constraints.preferred_node);
+  if (node == nullptr || !node->is_active() || !is_allowed(*node, constraints) ||
+      constraints.failed_machines.contains(node->get_machine())) {
+    return;
+  }
+  std::erase_if(targets,
+                [&](const ProbeTarget& target) { return target.worker->node == node->get_name(); });
+  for (const WorkerRecord& worker : node->workers) {
+    targets.insert(targets.begin(), {.worker = &worker.endpoint, .is_preferred = true});
+  }
+}
+
 }  // namespace
 
 bool PlacementConstraints::has_retained_machine(const std::string& machine) const {
@@ -71,8 +85,10 @@ std::vector<ProbeTarget> order_probe_targets(const NodeList& nodes,
     if (!is_allowed(*node, constraints)) {
       continue;
     }
+    // A machine that has failed may be idle by now, which its answer to the probe shows.
     ProbeTarget target{
-        .has_machine_failed = constraints.failed_machines.contains(node->get_machine()),
+        .has_machine_failed =
+            !constraints.max_load && constraints.failed_machines.contains(node->get_machine()),
         .zone_overlap = constraints.get_zone_overlap(node->control_plane.zone,
                                                      constraints.retained_workers.size())};
     const bool is_better_zone =
@@ -83,8 +99,12 @@ std::vector<ProbeTarget> order_probe_targets(const NodeList& nodes,
       const std::size_t class_index = (target.has_machine_failed ? 4 : 0) +
                                       (target.is_reported_full() ? 2 : 0) +
                                       (is_better_zone ? 0 : 1);
-      if (class_sizes[class_index] < kMaxProbeCount &&
-          (class_index == 0 || !constraints.requires_better_zone) &&
+      const bool is_suitable =
+          constraints.max_load
+              ? !target.is_reported_full() &&
+                    (is_better_zone || node->control_plane.zone == constraints.replaced_zone)
+              : class_index == 0 || !constraints.requires_better_zone;
+      if (class_sizes[class_index] < kMaxProbeCount && is_suitable &&
           std::ranges::count(constraints.excluded_workers, worker.endpoint.id) == 0) {
         ++class_sizes[class_index];
         targets.push_back(target);
@@ -102,6 +122,7 @@ std::vector<ProbeTarget> order_probe_targets(const NodeList& nodes,
   move_best_to_front(targets, kLoadPreferenceCount, [&](const ProbeTarget& target) {
     return std::tuple(get_class(target), target.zone_overlap, target.load);
   });
+  move_preferred_to_front(nodes, constraints, targets);
   targets.resize(std::min(targets.size(), kMaxProbeCount));
   return targets;
 }

@@ -17,6 +17,7 @@ enum class ZoneOverlap : std::uint8_t { kNone, kWithStandby, kWithPrimary };
 struct PlacementConstraints : StandbyRequest {
   std::string build;
   std::set<std::string> failed_machines;  // Used only if no other machine takes the replica.
+  std::string preferred_node{};
 
   [[nodiscard]] bool has_retained_machine(const std::string& machine) const;
   // Compares `zone` with those of the first `worker_count` retained workers.
@@ -30,6 +31,7 @@ struct ProbeTarget {
   LoadLevel load{};
   bool has_machine_failed = false;
   ZoneOverlap zone_overlap = ZoneOverlap::kNone;
+  bool is_preferred = false;  // Such targets come first.
 
   [[nodiscard]] bool is_reported_full() const { return load >= LoadLevel::kFull; }
 };

@@ -15,13 +15,11 @@ namespace {
 constexpr std::size_t kFirstRoundProbeCount = 8;
 // After this many answers, the list is trusted about the workers that it reports as full.
 constexpr std::size_t kMinAnswerCountForRefusal = 24;
-constexpr Duration kProbeTimeout = 150ms;
 // How long the other probes may take once one worker has offered its capacity.
 constexpr Duration kProbeGracePeriod = 8ms;
 // The same, if that worker shares a zone and one of another zone, which is further away, may
 // answer, or if its machine has failed.
 constexpr Duration kFallbackGracePeriod = 50ms;
-constexpr Duration kStandbyCallTimeout = 200ms;
 constexpr Duration kCreationTimeout = 3s;
 constexpr Duration kMachineFailureLifetime = 10s;
 // After this many nodes have failed to load the game, the match's parameters are assumed invalid.
@@ -51,8 +49,9 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
     }
     nodes_ = context_.nodes;
     targets_ = order_probe_targets(*nodes_, constraints_, context_.io.get_entropy().draw_id());
-    if (constraints_.requires_better_zone) {  // Repeated for as long as the match runs.
-      targets_.resize(std::min(targets_.size(), 4 * kFirstRoundProbeCount));
+    if (constraints_.is_optional()) {  // Repeated for as long as the match runs.
+      targets_.resize(
+          std::min(targets_.size(), (constraints_.max_load ? 1 : 4) * kFirstRoundProbeCount));
     }
     start_round();
   }
@@ -81,6 +80,11 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
            (constraints_.allows_cordoned_workers || score < kLastResortScore);
   }
 
+  [[nodiscard]] bool accepts_rank(StandbyRank rank) const {
+    return !constraints_.max_load ||
+           (!rank.is_degraded() && rank.get_load() <= *constraints_.max_load);
+  }
+
   void start_round() {
     if (!has_unprobed_target()) {
       report_failure();
@@ -88,10 +92,14 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
     }
     ++round_;
     best_zone_overlap_ = targets_[probe_count_].zone_overlap;
-    const std::size_t end_count = std::max(kFirstRoundProbeCount, 4 * probe_count_);
+    const std::size_t end_count = targets_[probe_count_].is_preferred
+                                      ? static_cast<std::size_t>(std::ranges::count(
+                                            targets_, true, &ProbeTarget::is_preferred))
+                                      : std::max(kFirstRoundProbeCount, 4 * probe_count_);
     for (; probe_count_ < end_count && has_unprobed_target(); ++probe_count_) {
       ++pending_probe_count_;
-      context_.rpc.call(*targets_[probe_count_].worker, ProbeLoadRequest{replica_}, {kProbeTimeout},
+      context_.rpc.call(*targets_[probe_count_].worker, ProbeLoadRequest{replica_},
+                        {kProbeCallTimeout},
                         std::bind_front(&Placement::handle_report, shared_from_this(),
                                         targets_[probe_count_], round_));
     }
@@ -99,8 +107,8 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
 
   void handle_report(const ProbeTarget& target, int round, const Result<LoadReport>& report) {
     const bool is_candidate = report.is_ok() && report->is_eligible &&
-                              (report->has_capacity || !constraints_.requires_better_zone) &&
-                              accepts_score(report->score);
+                              (report->has_capacity || !constraints_.is_optional()) &&
+                              accepts_rank(report->rank) && accepts_score(report->score);
     if (is_candidate) {
       candidates_.push_back({target, !report->has_capacity, report->score});
     } else if (report.is_ok() && !report->is_eligible) {
@@ -157,7 +165,7 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
   void send_host_request(const Candidate& candidate, const HostReplicaRequest& request) {
     context_.rpc.call(
         *candidate.target.worker, request,
-        {replica_.is_primary ? kCreationTimeout : kStandbyCallTimeout, /*is_idempotent=*/false},
+        {replica_.is_primary ? kCreationTimeout : kPeerCallTimeout, /*is_idempotent=*/false},
         std::bind_front(&Placement::handle_response, shared_from_this(), candidate));
   }
 
@@ -231,7 +239,7 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
   }
 
   void report_failure() {
-    if (!constraints_.requires_better_zone) {
+    if (!constraints_.is_optional()) {
       context_.messages.send_to_control_plane(NodeListRefreshRequested{});
     }
     const std::vector<std::string> builds = nodes_->list_builds();
@@ -293,7 +301,10 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
 
 void ReplicaPlacer::place_primary(PrimaryRequest request, Callback<PlacementResult> callback) {
   PlacementConstraints constraints{
-      {}, request.spec.build, {request.excluded_machines.begin(), request.excluded_machines.end()}};
+      {},
+      request.spec.build,
+      {request.excluded_machines.begin(), request.excluded_machines.end()},
+      request.preferred_node};
   ReplicaDescription replica;
   replica.spec = std::move(request.spec);
   replica.is_primary = replica.is_new_match = true;

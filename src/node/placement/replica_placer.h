@@ -16,6 +16,7 @@ struct PrimaryRequest {
   std::vector<std::string> excluded_machines{};
   // Called while the creation waits for the game to load. Returns false to end the placement.
   std::function<bool()> handle_load_progress{};
+  std::string preferred_node{};  // Its workers are probed first, and alone.
 };
 
 struct PlacementResult {

@@ -112,7 +112,7 @@ void ActiveStage::update_leadership() {
   } else if (match.has_failed()) {
     abort_on_error(match.get_error());
   } else if (game_.is_unused() && !game_.is_busy() && replica_.can_append_frame() &&
-             crash_handler_.may_restore_game()) {
+             crash_handler_.may_restore_game() && game_.confirm_liveness()) {
     game_.start_restore(/*requires_equal_bytes=*/false);
     replica_.set_game_outdated(true);
   }
@@ -292,24 +292,25 @@ bool ActiveStage::handle_durable_records(std::uint64_t durable_record_count) {
   return tick || completes_history;
 }
 
-// An empty seed is refused by the standby, and reported there.
-void ActiveStage::create_seed(ReplicaId learner_id) {
+// An empty initial checkpoint is refused by the standby, and reported there.
+void ActiveStage::create_initial_checkpoint(ReplicaId learner_id) {
   const Match& match = runner_.get_match();
-  // A candidate's seed would otherwise include every event that it has in memory.
+  // A candidate's initial checkpoint would otherwise include every event that it has in memory.
   runner_.get_sessions().assume_hinted_progress();
   context_.worker.io.record_work(WorkKind::kCheckpoint, 1);
-  seed_tasks_[learner_id] = context_.worker.background.submit(
+  checkpoint_tasks_[learner_id] = context_.worker.background.submit(
       BackgroundWork::kCheckpoint,
       [capacities = match.get_capacities(), event_terms = match.get_event_terms(),
        abort = match.get_abort(),
-       content = runner_.get_events().capture_seed(
+       content = runner_.get_events().capture_initial_checkpoint(
            replica_.get_saved_tick(),
            runner_.get_sessions().find_live_acknowledged_end(context_.get_now()))] {
-        return content.is_ok() ? encode_seed(*content, capacities, event_terms, abort) : Bytes();
+        return content.is_ok() ? encode_initial_checkpoint(*content, capacities, event_terms, abort)
+                               : Bytes();
       },
-      [this, learner_id](Bytes seed) {
-        seed_tasks_.erase(learner_id);
-        replica_.provide_seed(learner_id, std::move(seed), context_.get_now());
+      [this, learner_id](Bytes checkpoint) {
+        checkpoint_tasks_.erase(learner_id);
+        replica_.provide_initial_checkpoint(learner_id, std::move(checkpoint), context_.get_now());
         context_.poll_replica();
       });
 }

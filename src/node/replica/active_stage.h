@@ -1,5 +1,5 @@
-// A hosted replica from its seed until its match is over or goes on without it. As a standby it
-// follows and journals the frames, and as the primary it produces them.
+// A hosted replica from its initial checkpoint until its match is over or goes on without it. As a
+// standby it follows and journals the frames, and as the primary it produces them.
 #pragma once
 
 #include "node/replica/crash_handler.h"
@@ -35,10 +35,11 @@ class ActiveStage {
   void abort_match(MatchAbort abort);
 
   // These two serve the functions of ReplicaHost with the same names.
-  void create_seed(ReplicaId learner_id);
+  void create_initial_checkpoint(ReplicaId learner_id);
   [[nodiscard]] Term get_last_frame_term() const;
 
-  // Fetches the events before the seed, from the replica on `seeder_machine` if possible.
+  // Fetches the events before the initial checkpoint, from the replica on
+  // `initial_checkpointer_machine` if possible.
   void start_history_fetch(std::string seeder_machine);
   void add_history_source(const WorkerEndpoint& worker);
 
@@ -74,8 +75,8 @@ class ActiveStage {
   CrashHandler crash_handler_{context_, runner_};
   LevelChange level_change_{context_, runner_};
   StandbyBatch batch_{context_.spec.tick_rate};
-  std::optional<HistoryFetcher> history_fetcher_;     // Until the older events are durable.
-  std::map<ReplicaId, BackgroundHandle> seed_tasks_;  // Keyed by the learner's id.
+  std::optional<HistoryFetcher> history_fetcher_;           // Until the older events are durable.
+  std::map<ReplicaId, BackgroundHandle> checkpoint_tasks_;  // Keyed by the learner's id.
   Revision known_revision_ = 0;
   TimePoint probe_check_time_ = TimePoint::min();
   TimePoint stall_notice_time_ = kNever;  // Of the next one, while this primary waits for its game.

@@ -90,8 +90,8 @@ void BackendQueue::add_command(const SendCommandRequest& request, Entry& entry,
   } else if (!request.command_id.empty() && match_.get_command_table().is_full()) {
     entry.response.status = make_error(
         StatusCode::kResourceExhausted,
-        R"(the command ids and replies of match "{}" from the last {} s take more than {} bytes)",
-        request.match_id, kMinCommandIdRetention.count(), kMaxCommandTableBytes);
+        R"(the command ids and replies of match "{}" have reached the limit of {} bytes)",
+        request.match_id, kMaxCommandTableBytes);
   } else {
     frame.backend_commands.push_back(request.command);
     frame.command_receipts.push_back({request.command_id});
@@ -148,6 +148,15 @@ void BackendQueue::add_roster(const ReserveSeatsRequest& request, Entry& entry,
 }
 
 void BackendQueue::record_replies(const Frame& frame) {
+  const auto is_new_kick = [&](const auto& kick) {
+    return kick.second == FramePosition{frame.term, frame.tick};
+  };
+  if (frame.has_backend_request &&
+      std::ranges::any_of(match_.get_seat_table().get_kicks(), is_new_kick)) {
+    for (Entry& entry : unsaved_) {
+      entry.has_kick |= entry.tick == frame.tick;
+    }
+  }
   auto receipt = frame.command_receipts.rbegin();
   for (auto entry = unsaved_.rbegin(); receipt != frame.command_receipts.rend(); ++entry) {
     if (entry->is_in_frame && std::holds_alternative<SendCommandRequest>(entry->request)) {
@@ -164,8 +173,11 @@ void BackendQueue::record_failed_tick(Tick tick) {
   }
 }
 
-void BackendQueue::confirm_requests(Tick saved_tick) {
-  for (; !unsaved_.empty() && unsaved_.front().tick <= saved_tick; unsaved_.pop_front()) {
+void BackendQueue::confirm_requests(Tick saved_tick, Tick common_tick) {
+  const auto is_confirmed = [&](const Entry& entry) {
+    return entry.tick <= saved_tick && (!entry.has_kick || entry.tick <= common_tick);
+  };
+  for (; !unsaved_.empty() && is_confirmed(unsaved_.front()); unsaved_.pop_front()) {
     unsaved_.front().respond({Outcome::kAnswered, std::move(unsaved_.front().response)});
   }
 }

@@ -33,7 +33,9 @@ class BackendQueue {
   void record_replies(const Frame& frame);
   void record_failed_tick(Tick tick);
 
-  void confirm_requests(Tick saved_tick);
+  // A tick with a kick also waits until every standby has it, which is at `common_tick`. A standby
+  // may issue the next token, and a token that names an earlier tick counts as revoked.
+  void confirm_requests(Tick saved_tick, Tick common_tick);
   // Both answer every request: because this replica no longer leads, or because the match is over.
   void cancel_requests();
   void finish_requests(const MatchConfig& final_record);
@@ -45,6 +47,7 @@ class BackendQueue {
     Tick tick = 0;
     bool is_in_frame = false;
     bool has_tick_failed = false;
+    bool has_kick = false;  // By any request of its tick, or by the game.
     // An error waits for its tick too, because a failover can undo the state that caused it.
     ControlResponse response{};
   };

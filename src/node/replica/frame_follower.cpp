@@ -7,6 +7,7 @@ namespace {
 
 constexpr int kClientChecksPerSecond = 15;
 constexpr int kMaxCrashCount = 3;
+constexpr Duration kLoadRetryDelay = 1s;
 
 }  // namespace
 
@@ -72,7 +73,8 @@ bool FrameFollower::is_input_frame_next() const {
 bool FrameFollower::needs_unused_game() const {
   const Match& match = runner_.get_match();
   const ReplicaRole role = replica_.get_role();
-  if (has_load_failed_ || !match.has_saved_state() || game_.is_unused() || game_.is_busy()) {
+  if ((has_load_failed_ && !may_retry_load()) || !match.has_saved_state() || game_.is_unused() ||
+      game_.is_busy()) {
     return false;
   }
   if (game_.is_outdated()) {
@@ -80,6 +82,12 @@ bool FrameFollower::needs_unused_game() const {
            (role == ReplicaRole::kFinished && is_input_frame_next());
   }
   return role == ReplicaRole::kStandby && match.can_replace_game() && !is_input_frame_next();
+}
+
+// A standby without a game stays listed only if no other worker can replace it.
+bool FrameFollower::may_retry_load() const {
+  return context_.get_now() >= load_retry_time_ && !search_tick_ &&
+         replica_.get_role() == ReplicaRole::kStandby;
 }
 
 // After a handover this replica is the only standby, and could not take over during a load. A
@@ -98,6 +106,7 @@ void FrameFollower::handle_loaded_game(LoadedGame game) {
       reserve_game_ = *std::move(game);
     }
   } else if (!game.is_ok()) {
+    load_retry_time_ = context_.get_now() + kLoadRetryDelay;
     report_load_failure(game.get_status());
   } else if ((*game)->traits.get_capacities() != runner_.get_match().get_capacities()) {
     stop_following();
@@ -106,6 +115,10 @@ void FrameFollower::handle_loaded_game(LoadedGame game) {
   } else {
     game_.set_instance(*std::move(game));
     has_started_reserve_load_ = false;
+    load_retry_time_ = kNever;
+    if (std::exchange(has_load_failed_, false)) {
+      replica_.clear_game_failure(context_.get_now());
+    }
     report_progress();
   }
 }

@@ -21,7 +21,8 @@ class FrameFollower {
 
   // Call whenever the replica may have changed.
   void poll();
-  // Installs the instance if the match needs one. Requires that the replica has its seed.
+  // Installs the instance if the match needs one. Requires that the replica has its initial
+  // checkpoint.
   void handle_loaded_game(LoadedGame game);
   // For a replica that does not lead.
   void handle_crash(const Status& cause);
@@ -42,6 +43,7 @@ class FrameFollower {
   [[nodiscard]] bool is_input_frame_next() const;
   [[nodiscard]] bool needs_unused_game() const;
   [[nodiscard]] bool needs_reserve_game() const;
+  [[nodiscard]] bool may_retry_load() const;
   void notify_change() const;
   Status recover_state();
   void report_progress();
@@ -61,6 +63,7 @@ class FrameFollower {
   bool has_started_reserve_load_ = false;
   int crash_count_ = 0;  // Since the game last simulated a tick.
   bool has_load_failed_ = false;
+  TimePoint load_retry_time_ = kNever;
   bool has_failed_ = false;
   std::vector<Bytes> frames_at_failure_;  // A copy, because the log drops these frames.
 };

@@ -110,11 +110,12 @@ void GameLoader::create_match(ByteSpan outputs, StartCallback callback) {
       });
 }
 
-void GameLoader::load_seed(Bytes seed, Tick tick, Callback<Result<LoadedMatch>> callback) {
+void GameLoader::load_initial_checkpoint(Bytes checkpoint, Tick tick,
+                                         Callback<Result<LoadedMatch>> callback) {
   handle_ = context_.background.submit(
       BackgroundWork::kCheckpoint,
-      [&game = context_.game, spec = spec_, seed = std::move(seed), tick] {
-        return decode_seed(game, spec, seed, tick);
+      [&game = context_.game, spec = spec_, checkpoint = std::move(checkpoint), tick] {
+        return decode_initial_checkpoint(game, spec, checkpoint, tick);
       },
       [this, callback = std::move(callback)](Result<LoadedMatch> loaded) {
         handle_.reset();

@@ -1,9 +1,9 @@
 // Runs the calls of one replica that may take seconds: create_match and Game::start in a new game
-// process, and the decoding of a seed on a background thread.
+// process, and the decoding of an initial checkpoint on a background thread.
 #pragma once
 
 #include "node/replica/game_instance.h"
-#include "node/replica/seed.h"
+#include "node/replica/initial_checkpoint.h"
 
 namespace tickwire {
 
@@ -23,8 +23,8 @@ class GameLoader {
   void start_load(Callback<LoadedGame> callback);
   // Creates an instance and runs Game::start.
   void start_match(StartCallback callback);
-  // Decodes the seed of `tick`.
-  void load_seed(Bytes seed, Tick tick, Callback<Result<LoadedMatch>> callback);
+  // Decodes the initial checkpoint of `tick`.
+  void load_initial_checkpoint(Bytes checkpoint, Tick tick, Callback<Result<LoadedMatch>> callback);
 
   void cancel();
   [[nodiscard]] bool is_loading() const { return instance_ || handle_; }

@@ -1,5 +1,5 @@
-// Copies the events that precede a new replica's seed at a bounded rate, from the other members
-// or from the outbox files of former ones.
+// Copies the events that precede a new replica's initial checkpoint at a bounded rate, from the
+// other members or from the outbox files of former ones.
 #pragma once
 
 #include "node/outbox/outbox_messages.h"

@@ -17,20 +17,10 @@ NodeEventKind to_node_event_kind(ReplicaEventKind kind) {
   return kKinds.at(static_cast<std::size_t>(kind));
 }
 
-MatchSpec make_spec(const ReplicaDescription& replica, ReplicaId id) {
-  MatchSpec spec = replica.spec;
-  if (replica.is_primary) {
-    spec.identity = {.incarnation = id, .spec_hash = replica.spec_hash};
-  }
-  return spec;
-}
-
 }  // namespace
 
 HostedMatch::HostedMatch(const ReplicaServices& services, const ReplicaDescription& description)
-    : services_(services),
-      id_(services.voters.allocate_id()),
-      spec_(make_spec(description, id_)),
+    : WorkerReplicaHost(services, description),
       seeder_machine_(description.primary_machine),
       voter_(services.voters.create_voter(spec_.match_id, spec_.identity.incarnation, id_)),
       replica_({.match_id = spec_.match_id,
@@ -49,8 +39,6 @@ void HostedMatch::load_game() {
       active->get_follower().handle_loaded_game(std::move(game));
     } else if (game.is_ok()) {
       std::get<LoadingStage>(stage_).unused_game = *std::move(game);
-    } else {
-      seed_loader_.cancel();
     }
     poll_replica();
   });
@@ -85,26 +73,27 @@ void HostedMatch::await_creation(Callback<HostReplicaResponse> callback) {
   }
 }
 
-void HostedMatch::load_seed(Bytes seed, Tick tick) {
-  seed_loader_.load_seed(std::move(seed), tick, [this](Result<LoadedMatch> loaded) {
-    std::unique_ptr<GameInstance> game;
-    if (loaded.is_ok()) {
-      game = std::move(std::get<LoadingStage>(stage_).unused_game);
-      start_active_stage(std::move(*loaded));
-      context_.report_event(NodeEventKind::kStandbySeeded, {}, {id_});
-    } else {
-      context_.report_event(NodeEventKind::kStandbyDiverged, loaded.get_status().get_message());
-    }
-    replica_.set_game_outdated(true);
-    replica_.finish_seed_load(loaded.get_status(), worker_.get_now());
-    if (game) {
-      find_active_stage()->get_follower().handle_loaded_game(std::move(game));
-    }
-    if (runner_ && !runner_->get_events().has_history()) {
-      find_active_stage()->start_history_fetch(seeder_machine_);
-    }
-    poll_replica();
-  });
+void HostedMatch::load_initial_checkpoint(Bytes checkpoint, Tick tick) {
+  checkpoint_loader_.load_initial_checkpoint(
+      std::move(checkpoint), tick, [this](Result<LoadedMatch> loaded) {
+        std::unique_ptr<GameInstance> game;
+        if (loaded.is_ok()) {
+          game = std::move(std::get<LoadingStage>(stage_).unused_game);
+          start_active_stage(std::move(*loaded));
+          context_.report_event(NodeEventKind::kStandbySeeded, {}, {id_});
+        } else {
+          context_.report_event(NodeEventKind::kStandbyDiverged, loaded.get_status().get_message());
+        }
+        replica_.set_game_outdated(true);
+        replica_.finish_checkpoint_load(loaded.get_status(), worker_.get_now());
+        if (game) {
+          find_active_stage()->get_follower().handle_loaded_game(std::move(game));
+        }
+        if (runner_ && !runner_->get_events().has_history()) {
+          find_active_stage()->start_history_fetch(seeder_machine_);
+        }
+        poll_replica();
+      });
 }
 
 void HostedMatch::start_active_stage(LoadedMatch loaded,
@@ -121,7 +110,7 @@ void HostedMatch::start_active_stage(LoadedMatch loaded,
 
 void HostedMatch::close() {
   loader_.cancel();
-  seed_loader_.cancel();
+  checkpoint_loader_.cancel();
   ActiveStage* const active = find_active_stage();
   if (active == nullptr) {
     stage_.emplace<DiscardedStage>();
@@ -162,7 +151,7 @@ void HostedMatch::write_outbox_file(ActiveStage& active) {
 }
 
 void HostedMatch::poll_replica() {
-  if (creation_ && creation_->poll_outcome()) {
+  if (creation_ && creation_->poll_outcome(voter_->get_durable_revision() > 0)) {
     creation_.reset();
   }
   ActiveStage* const active = find_active_stage();
@@ -181,6 +170,9 @@ void HostedMatch::poll_replica() {
         replica_.get_config().phase == MatchPhase::kEnded && count_replicated_sessions() > 0));
   if (!is_closed() && !is_active() && !is_catching_up) {
     close();
+  }
+  if (runner_) {
+    runner_->publish_broadcast(replica_.get_saved_tick());
   }
   quorum_reads_.finish_reads(worker_.get_now());
   select_next_task();
@@ -295,32 +287,8 @@ void HostedMatch::add_history_source(const WorkerEndpoint& worker) {
   }
 }
 
-void HostedMatch::send_message(const ReplicaEndpoint& destination, ByteSpan message) {
-  worker_.sender.send(to_peer(destination.worker), ReplicaMessage{id_, destination.id, message});
-}
-
-void HostedMatch::find_standby(const StandbyRequest& request, StandbyCallback callback) {
-  services_.replica_placer.place_standby(
-      spec_, request,
-      [&worker = worker_, callback = std::move(callback)](const Result<ReplicaEndpoint>& standby) {
-        callback(standby, worker.get_now());
-      });
-}
-
-void HostedMatch::find_witness(const WitnessRequest& request, WitnessCallback callback) {
-  services_.witness_placer.find_witness(
-      spec_.match_id, request,
-      [&worker = worker_, callback = std::move(callback)](const Result<VoterEndpoint>& witness) {
-        callback(witness, worker.get_now());
-      });
-}
-
-void HostedMatch::register_match(const MatchRecord& record, RegistrationCallback callback) {
-  register_match_id(worker_, spec_.match_id, record, lifetime_, std::move(callback));
-}
-
-void HostedMatch::create_seed(ReplicaId learner_id) {
-  find_active_stage()->create_seed(learner_id);
+void HostedMatch::create_initial_checkpoint(ReplicaId learner_id) {
+  find_active_stage()->create_initial_checkpoint(learner_id);
 }
 
 Term HostedMatch::get_last_frame_term() {

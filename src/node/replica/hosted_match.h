@@ -5,35 +5,21 @@
 #include <optional>
 #include <variant>
 
-#include "node/outbox/outbox_writer.h"
-#include "node/placement/replica_placer.h"
 #include "node/replica/active_stage.h"
 #include "node/replica/closing_stage.h"
 #include "node/replica/match_creation.h"
 #include "node/replica/quorum_reads.h"
-#include "node/voting/voter_table.h"
-#include "node/voting/witness_placer.h"
+#include "node/replica/worker_replica_host.h"
 
 namespace tickwire {
 
-// The parts of a worker that all its replicas use.
-struct ReplicaServices {
-  WorkerContext& context;
-  ClientGateway& gateway;
-  VoterTable& voters;
-  OutboxWriter& outbox;
-  ReplicaPlacer& replica_placer;
-  WitnessPlacer& witness_placer;
-  std::function<StandbyRank()> get_takeover_rank;  // See ReplicaHost.
-};
-
-class HostedMatch final : private ReplicaHost {
+class HostedMatch final : private WorkerReplicaHost {
  public:
   // An empty replica: follow with `create_match` if `description.is_primary`, and otherwise with
   // `load_game`. `services` must outlive it.
   HostedMatch(const ReplicaServices& services, const ReplicaDescription& description);
 
-  // Makes this a learner, which loads the game and waits for its seed.
+  // Makes this a learner, which loads the game and waits for its initial checkpoint.
   void load_game();
   // Makes this the first primary, which counts as loading from now on: follow with `load_match`.
   // `choose_start_time` staggers the match when it has been created.
@@ -73,6 +59,10 @@ class HostedMatch final : private ReplicaHost {
   // Passes true if this replica's record was still the newest at some time after this call.
   void confirm_record(Callback<bool> callback);
   void set_rank(StandbyRank rank) { replica_.set_rank(rank); }
+  bool search_lighter_worker(double max_load) {
+    return replica_.search_lighter_worker(max_load, worker_.get_now());
+  }
+  void assign_successor(SuccessorAssignment assignment) { replica_.assign_successor(assignment); }
   void set_snapshot_rate_limit(int snapshots_per_second);
   // `worker` has an outbox file of this match, with events that this replica may lack.
   void add_history_source(const WorkerEndpoint& worker);
@@ -80,12 +70,12 @@ class HostedMatch final : private ReplicaHost {
   // Returns the runner if this is a primary whose ticks have recently been replicated, so that it
   // may answer for the match.
   MatchRunner* find_leading_runner();
-  // Null before the seed and after the end.
+  // Null before the initial checkpoint and after the end.
   ReplicaEvents* find_events();
   [[nodiscard]] std::optional<LevelOutcome> find_level_outcome(const LevelId& level) const {
     return runner_ ? runner_->get_game().find_level_outcome(level) : std::nullopt;
   }
-  // Null before the seed, and once this replica is discarded.
+  // Null before the initial checkpoint, and once this replica is discarded.
   [[nodiscard]] const Match* find_match() const {
     return runner_ ? &runner_->get_match() : nullptr;
   }
@@ -120,39 +110,23 @@ class HostedMatch final : private ReplicaHost {
   [[nodiscard]] int get_snapshot_rate_limit() const { return snapshot_rate_limit_; }
 
  private:
-  // Until the seed has been loaded.
+  // Until the initial checkpoint has been loaded.
   struct LoadingStage {
     std::unique_ptr<GameInstance> unused_game;  // From the end of `load_game` on.
   };
   struct DiscardedStage {};
 
-  // ReplicaHost.
-  void send_message(const ReplicaEndpoint& destination, ByteSpan message) override;
-  void find_standby(const StandbyRequest& request, StandbyCallback callback) override;
-  void find_witness(const WitnessRequest& request, WitnessCallback callback) override;
-  ZoneSizes get_zone_sizes() override { return services_.witness_placer.get_zone_sizes(); }
-  void register_match(const MatchRecord& record, RegistrationCallback callback) override;
-  bool request_seed_state() override { return runner_->get_game().request_saved_state(); }
-  void create_seed(ReplicaId learner_id) override;
-  void load_seed(Bytes seed, Tick tick) override;
+  // The callbacks of ReplicaHost that depend on the stage.
+  bool request_checkpoint_state() override { return runner_->get_game().request_saved_state(); }
+  void create_initial_checkpoint(ReplicaId learner_id) override;
+  void load_initial_checkpoint(Bytes checkpoint, Tick tick) override;
   void handle_hints(ByteSpan hints, Tick tick) override;
   void schedule_poll() override;
   void report_event(ReplicaEventKind kind, std::string_view detail) override;
   void report_proposal(const MatchConfig& proposal, std::string_view detail) override;
-  EntropySource& get_entropy() override { return worker_.io.get_entropy(); }
-  StandbyRank get_takeover_rank() override { return services_.get_takeover_rank(); }
-  TimePoint get_client_receive_time() override {
-    return services_.gateway.get_session_receive_time();
-  }
-  bool has_slow_probes() override { return worker_.peer_delay.is_suspected(); }
-  bool has_local_queue() override { return worker_.peer_delay.has_queue(worker_.get_now()); }
   Term get_last_frame_term() override;
   bool is_abandoned() override;
-  // The search sends nothing unless the cached list has a node in an unused zone.
-  Duration get_zone_search_interval() override { return 2s; }
   Connectivity get_connectivity() override;
-  WallTime get_wall_time() override { return worker_.io.get_wall_time(); }
-  Duration measure_send_delay() override { return worker_.io.read_clock() - worker_.get_now(); }
 
   void start_active_stage(LoadedMatch loaded, std::unique_ptr<GameInstance> started_game = nullptr);
   void close();
@@ -164,25 +138,21 @@ class HostedMatch final : private ReplicaHost {
   void poll_replica();
   void select_next_task();
 
-  const ReplicaServices& services_;
-  WorkerContext& worker_ = services_.context;
   MatchTask next_task_;
   TimePoint heartbeat_time_ = kNever;
-  ReplicaId id_;
-  MatchSpec spec_;
   std::string seeder_machine_;
   std::shared_ptr<Voter> voter_;
   Replica replica_;
   ReplicaContext context_{worker_, id_, spec_, replica_, [this] { poll_replica(); }};
   QuorumReads quorum_reads_{replica_, worker_.options.failure_timeout};
   GameLoader loader_{worker_, spec_};
-  GameLoader seed_loader_{worker_, spec_};  // The seed may arrive while the game loads.
-  std::unique_ptr<MatchRunner> runner_;     // In the active and closing stages.
+  GameLoader checkpoint_loader_{worker_,
+                                spec_};  // The initial checkpoint may arrive while the game loads.
+  std::unique_ptr<MatchRunner> runner_;  // In the active and closing stages.
   std::variant<LoadingStage, ActiveStage, ClosingStage, DiscardedStage> stage_;
   // On the first primary. It overlaps the active stage, which seeds the first standbys.
   std::optional<MatchCreation> creation_;
   int snapshot_rate_limit_ = kMaxTickRate;
-  std::shared_ptr<void> lifetime_ = std::make_shared<bool>();  // Expires with this object.
 };
 
 }  // namespace tickwire

@@ -58,7 +58,7 @@ void MatchCreation::add_callback(Callback<HostReplicaResponse> callback) {
   callbacks_.push_back(std::move(callback));
 }
 
-bool MatchCreation::poll_outcome() {
+bool MatchCreation::poll_outcome(bool is_record_durable) {
   Replica& replica = context_.replica;
   if (replica.get_role() == ReplicaRole::kCreating) {
     return false;
@@ -74,6 +74,11 @@ bool MatchCreation::poll_outcome() {
     if (replica.get_replicated_tick() == 0 && !replica.is_confirmed_since(*start_time_)) {
       return false;
     }
+  }
+  // A generated id has no row yet, so after a power loss only a disk could give it an outcome.
+  if (replica.get_role() < ReplicaRole::kFinished && !is_record_durable &&
+      replica.get_saved_tick() == 0 && is_generated_match_id(context_.spec.match_id)) {
+    return false;
   }
   if (replica.get_revision() != 0) {
     answer_callbacks({.outcome = Outcome::kHosted, .replica_id = context_.id});

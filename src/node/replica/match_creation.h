@@ -16,7 +16,8 @@ class MatchCreation {
   void record_load_failure() { has_load_failed_ = true; }
 
   // Call whenever the replica may have changed. Returns true once all callbacks have the outcome.
-  bool poll_outcome();
+  // `is_record_durable` is true once the disk of the replica's voter has a record.
+  bool poll_outcome(bool is_record_durable);
   [[nodiscard]] bool has_match_started() const { return start_time_.has_value(); }
 
  private:

@@ -9,6 +9,8 @@ namespace {
 // Each tick of this costs a new primary one evaluation of a custom rule for every viewer. A client
 // with an older baseline gets a snapshot without one.
 constexpr Duration kMaxInheritedBaselineAge = 500ms;
+// A standby on state frames has no other request by which to notice that its game is stuck.
+constexpr Duration kHeartbeatInterval = 1s;
 
 }  // namespace
 
@@ -23,6 +25,8 @@ void MatchGame::set_instance(std::unique_ptr<GameInstance> instance, bool is_sta
   instance_ = std::move(instance);
   instance_->set_handler(handle_activity_);
   is_unused_ = !is_started;
+  heartbeat_time_ = context_.get_now() + kHeartbeatInterval;
+  heartbeat_response_time_ = TimePoint::min();
   level_outcomes_.clear();
   level_poll_tick_.reset();
   call_ = Call::kNone;
@@ -71,6 +75,8 @@ Status MatchGame::handle_response(Call call, ByteSpan body) {
     match_.set_saved_state(body);
   } else if (call == Call::kLevel) {
     return handle_level_response(body);
+  } else if (call == Call::kHeartbeat) {
+    heartbeat_response_time_ = context_.get_now();
   } else if (call == Call::kSelect) {
     Selection selection;
     if (!deserialize(body, selection)) {
@@ -131,6 +137,14 @@ void MatchGame::start_level_request() {
   }
 }
 
+bool MatchGame::confirm_liveness() {
+  if (heartbeat_response_time_ == context_.get_now()) {
+    return true;
+  }
+  heartbeat_time_ = context_.get_now();
+  return false;
+}
+
 void MatchGame::start_restore(bool requires_equal_bytes) {
   is_unused_ = false;
   call_ = Call::kRestore;
@@ -166,7 +180,8 @@ void MatchGame::cancel_requests() {
 
 bool MatchGame::has_due_request() const {
   return instance_ && !is_busy() && !match_.has_failed() &&
-         (baseline_world_ || needs_save_request() || lacks_level() || is_level_poll_due());
+         (baseline_world_ || needs_save_request() || lacks_level() || is_level_poll_due() ||
+          (is_unused_ && context_.get_now() >= heartbeat_time_));
 }
 
 void MatchGame::start_request() {
@@ -180,8 +195,12 @@ void MatchGame::start_request() {
   } else if (needs_save_request()) {
     call_ = Call::kSave;
     instance_->start_request(SaveGameRequest{});
-  } else {
+  } else if (lacks_level() || is_level_poll_due()) {
     start_level_request();
+  } else {
+    call_ = Call::kHeartbeat;
+    heartbeat_time_ = context_.get_now() + kHeartbeatInterval;
+    instance_->start_request(HeartbeatRequest{});
   }
 }
 

@@ -29,6 +29,9 @@ class MatchGame {
   // outdated. An error of the game fails the match.
   std::optional<GameCrashReport> poll();
 
+  // True if the unused instance has just answered a heartbeat. Otherwise one is due now. A restore
+  // has a long timeout, so it must not start in a process that is stopped.
+  bool confirm_liveness();
   // Requires an unused instance and Match::has_saved_state.
   void start_restore(bool requires_equal_bytes);
   // Returns Match::has_saved_state. If that is false, the game is asked before its next tick.
@@ -38,7 +41,7 @@ class MatchGame {
   void request_baseline_masks();
   // Call when it no longer leads. An instance that has started a tick is ended.
   void cancel_requests();
-  // True if the saved state, a mask or a level waits for `start_request`.
+  // True if the saved state, a mask, a level or a heartbeat waits for `start_request`.
   [[nodiscard]] bool has_due_request() const;
   void start_request();
 
@@ -71,7 +74,16 @@ class MatchGame {
   [[nodiscard]] bool is_ready() const { return is_current() && !is_busy() && !has_due_request(); }
 
  private:
-  enum class Call : std::uint8_t { kNone, kRestore, kSave, kSelect, kLevel, kTick, kCancelled };
+  enum class Call : std::uint8_t {
+    kNone,
+    kRestore,
+    kSave,
+    kSelect,
+    kLevel,
+    kHeartbeat,
+    kTick,
+    kCancelled
+  };
 
   Status handle_response(Call call, ByteSpan body);
   Status handle_level_response(ByteSpan body);
@@ -92,6 +104,8 @@ class MatchGame {
   std::unique_ptr<GameInstance> instance_;
   bool is_unused_ = false;
   Call call_ = Call::kNone;
+  TimePoint heartbeat_time_ = kNever;  // When the next one is due, if the instance is unused.
+  TimePoint heartbeat_response_time_ = TimePoint::min();
   bool needs_saved_state_ = false;
   std::shared_ptr<RemoteRelevance> relevance_ = std::make_shared<RemoteRelevance>();
   // The next world whose masks are requested. It is rewound until `oldest_baseline_`.

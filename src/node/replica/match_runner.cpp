@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "match/match_id.h"
+#include "node/broadcast/broadcast_publisher.h"
 
 namespace tickwire {
 
@@ -32,6 +33,9 @@ MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, Replica
       journal_(context, replica_id),
       tick_(match_->get_tick()) {
   journal_.append_start(checkpoint, tick_, !events_.has_history());
+  if (match_->get_spec().broadcast) {
+    broadcast_ = std::make_shared<BroadcastPublisher>(context, *match_);
+  }
 }
 
 void MatchRunner::fill_frame(Frame& frame) {
@@ -236,6 +240,15 @@ Status MatchRunner::recover_frame(ByteSpan frame_bytes) {
 void MatchRunner::finish_tick() {
   tick_ = match_->get_tick();
   sessions_.record_tick(context_.get_now());
+  if (broadcast_) {
+    broadcast_->record_tick(*match_);
+  }
+}
+
+void MatchRunner::publish_broadcast(Tick saved_tick) {
+  if (broadcast_) {
+    broadcast_->record_saved_tick(saved_tick);
+  }
 }
 
 void MatchRunner::record_state_work(const Frame& frame) {

@@ -14,6 +14,8 @@
 
 namespace tickwire {
 
+class BroadcastPublisher;
+
 // True if `match` has a generated id, and has had neither a join nor a command by `tick`, which is
 // at least kUnusedMatchTimeout after its start. Its backend then has never learned that id.
 [[nodiscard]] bool is_match_unused(const Match& match, Tick tick);
@@ -60,6 +62,8 @@ class MatchRunner {
   // See Match::recover_frame.
   Status recover_frame(ByteSpan frame_bytes);
   void fail_match(Status error) { match_->set_error(std::move(error)); }
+  // Lets the match's broadcast, if it has one, publish the ticks up to `saved_tick`.
+  void publish_broadcast(Tick saved_tick);
   // True if applying a frame of the last frame's kind runs the game.
   [[nodiscard]] bool is_simulating() const;
 
@@ -91,6 +95,7 @@ class MatchRunner {
   ReplicaEvents events_;
   ReplicaJournal journal_;
   BackendQueue backend_queue_{*match_};
+  std::shared_ptr<BroadcastPublisher> broadcast_;
   Tick tick_;
   // A started frame that has outlasted its task, after which the shared one is overwritten.
   std::optional<Frame> started_frame_;

@@ -10,8 +10,6 @@ namespace {
 
 // A longer stall moves the schedule instead of being caught up.
 constexpr Duration kMaxCatchUp = 2s;
-// A primary that is behind its schedule skips snapshots, but not for longer than this.
-constexpr Duration kMaxEncodeInterval = 25ms;
 constexpr Duration kMaxReplicationSilence = 500ms;
 
 }  // namespace
@@ -45,7 +43,8 @@ bool PrimaryPipeline::update_leadership() {
       std::exchange(replicated_tick_, tick) < tick) {
     record_tick_delay(TickStage::kReplicated, tick);
   }
-  runner_.get_backend_queue().confirm_requests(replica_.get_saved_tick());
+  runner_.get_backend_queue().confirm_requests(replica_.get_saved_tick(),
+                                               replica_.get_common_tick());
   is_release_pending_ |= is_new_term || replica_.get_replicated_tick() > released_tick_ ||
                          count_events_through(replica_.get_saved_tick()) > released_event_count_;
   return is_new_term;
@@ -106,7 +105,7 @@ void PrimaryPipeline::record_tick_end() {
   const bool has_next_tick = context_.is_simulation_slice_open && replica_.can_append_frame() &&
                              get_next_tick_time() <= context_.get_now();
   is_encode_pending_ |=
-      !has_next_tick && tick_start_time_ - last_encode_time_ >= kMaxEncodeInterval;
+      !has_next_tick && tick_start_time_ - last_encode_time_ >= context_.max_encode_interval;
   if (is_encode_pending_) {
     // Round trips start here, and not at the tick's start, so that they exclude the game's step.
     frame_timer_.start_round_trips(replica_, context_.get_now());
@@ -136,7 +135,9 @@ void PrimaryPipeline::release_output() {
   released_event_count_ = count_events_through(saved_tick);
   is_release_pending_ = false;
   runner_.get_sessions().release(replicated_tick, saved_tick, context_.get_now());
-  runner_.get_backend_queue().confirm_requests(saved_tick);
+  const bool is_finished = replica_.get_role() == ReplicaRole::kFinished;  // No token follows.
+  runner_.get_backend_queue().confirm_requests(
+      saved_tick, is_finished ? saved_tick : replica_.get_common_tick());
 }
 
 bool PrimaryPipeline::is_replicating() const {

@@ -13,7 +13,7 @@ constexpr Duration kSpoolRetryDelay = 1s;
 constexpr EventSequence kMaxMovedEventCount = 32768;
 constexpr std::size_t kMaxUnspooledHistoryBytes = std::size_t{4} << 20;
 // A client with a larger backlog gets its older events from a new replica's history.
-constexpr std::size_t kMaxSeedBacklogBytes = std::size_t{4} << 20;
+constexpr std::size_t kMaxCheckpointBacklogBytes = std::size_t{4} << 20;
 // A standby learns the clients' acknowledgements from hints, and a delayed client datagram can
 // lower one. So acknowledged events stay in memory for this long.
 constexpr Duration kMinRetention = 2s;
@@ -42,13 +42,14 @@ EventSequence ReplicaEvents::find_tail_start(Tick saved_tick) const {
                                     log.count_events_through(saved_tick) + 1);
 }
 
-Result<CheckpointContent> ReplicaEvents::capture_seed(Tick saved_tick,
-                                                      EventSequence acknowledged_end) const {
+Result<CheckpointContent> ReplicaEvents::capture_initial_checkpoint(
+    Tick saved_tick, EventSequence acknowledged_end) const {
   const EventLog& log = match_.get_event_log();
   const EventSequence first_event =
-      history_ ? log.get_first_sequence()
-               : std::min(std::max(acknowledged_end, log.find_tail_start(kMaxSeedBacklogBytes)),
-                          find_tail_start(saved_tick));
+      history_
+          ? log.get_first_sequence()
+          : std::min(std::max(acknowledged_end, log.find_tail_start(kMaxCheckpointBacklogBytes)),
+                     find_tail_start(saved_tick));
   Result<CheckpointContent> content = match_.capture_checkpoint(first_event);
   if (content.is_ok()) {
     content->omitted_events = log.slice(log.get_first_sequence(), first_event);
@@ -61,13 +62,13 @@ std::optional<Term> ReplicaEvents::get_missing_history_term() const {
                   : std::nullopt;
 }
 
-bool ReplicaEvents::exceeds_seed() const {
+bool ReplicaEvents::exceeds_initial_checkpoint() const {
   return history_ ||
          match_.get_event_log().get_total_bytes() > context_.options.min_resident_event_bytes;
 }
 
 bool ReplicaEvents::is_move_due() const {
-  return context_.get_now() >= next_move_time_ && exceeds_seed();
+  return context_.get_now() >= next_move_time_ && exceeds_initial_checkpoint();
 }
 
 void ReplicaEvents::move_to_spool(Tick saved_tick, EventSequence acknowledged_end) {

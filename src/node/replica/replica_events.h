@@ -10,16 +10,16 @@
 
 namespace tickwire {
 
-// The *history* is the events before the first of the replica's seed. Until it has been appended,
-// the replica keeps all later events in memory and passes them on in its seeds, so that no second
-// range can go missing.
+// The *history* is the events before the first of the replica's initial checkpoint. Until it has
+// been appended, the replica keeps all later events in memory and passes them on in its initial
+// checkpoints, so that no second range can go missing.
 class ReplicaEvents {
  public:
   // `match` must outlive this object.
   ReplicaEvents(WorkerContext& context, ReplicaId replica_id, Match& match);
 
-  // True if the events have grown so large that a seed may omit the older ones.
-  [[nodiscard]] bool exceeds_seed() const;
+  // True if the events have grown so large that an initial checkpoint may omit the older ones.
+  [[nodiscard]] bool exceeds_initial_checkpoint() const;
   // True if `move_to_spool` has work. Cheap.
   [[nodiscard]] bool is_move_due() const;
   // Spools the older saved events, and frees those that no client needs. All clients have
@@ -29,8 +29,8 @@ class ReplicaEvents {
   // them.
   [[nodiscard]] EventSequence find_tail_start(Tick saved_tick) const;
   // Copies the state with the events that a new replica needs to serve the clients.
-  [[nodiscard]] Result<CheckpointContent> capture_seed(Tick saved_tick,
-                                                       EventSequence acknowledged_end) const;
+  [[nodiscard]] Result<CheckpointContent> capture_initial_checkpoint(
+      Tick saved_tick, EventSequence acknowledged_end) const;
 
   // Passes the events from `first` on: at least one unless `first == end`, at most up to `end`, and
   // about `byte_count` bytes at most. The error is kUnavailable if this replica lacks them.

@@ -16,7 +16,6 @@ namespace {
 
 // A load that gets its process killed would end every node in turn. One loss can be a node's fault.
 constexpr std::size_t kMaxSilentCreatorCount = 2;
-constexpr Duration kProbeTimeout = 200ms;
 
 bool is_build_registered(const StoredNodes& stored, const std::string& build) {
   return std::ranges::any_of(stored.nodes, [&](const StoredNode& node) {
@@ -32,12 +31,14 @@ class Creation : public std::enable_shared_from_this<Creation> {
   }
 
  public:
-  Creation(ServiceContext& context, MatchLocator& locator, ReplicaPlacer& placer, MatchSpec spec,
-           OperationPointer operation, std::function<bool()> is_draining)
+  Creation(ServiceContext& context, MatchLocator& locator, ReplicaPlacer& placer,
+           CreateMatchRequest request, OperationPointer operation,
+           std::function<bool()> is_draining)
       : context_(context),
         locator_(locator),
         placer_(placer),
-        spec_(std::move(spec)),
+        spec_(std::move(request.spec)),
+        preferred_node_(std::move(request.preferred_node)),
         build_(spec_.build.empty() ? context.game.build : spec_.build),
         operation_(std::move(operation)),
         is_draining_(std::move(is_draining)) {}
@@ -91,7 +92,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
     scatter_gather<Result<LoadReport>>(
         silent_creators_,
         [this](const WorkerEndpoint& worker, const auto& respond) {
-          context_.rpc.call(worker, ProbeLoadRequest{}, {kProbeTimeout}, respond);
+          context_.rpc.call(worker, ProbeLoadRequest{}, {kPeerCallTimeout}, respond);
         },
         bind_method(&Creation::handle_probe_replies));
   }
@@ -149,7 +150,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
       operation_->send_response({spec.get_status()});
     } else if (!operation_->is_complete()) {
       placer_.place_primary({*spec, hash_spec(spec_), excluded_machines_,
-                             bind_method(&Creation::handle_load_progress)},
+                             bind_method(&Creation::handle_load_progress), preferred_node_},
                             bind_method(&Creation::handle_placement, spec->match_id));
     }
   }
@@ -218,6 +219,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
   MatchLocator& locator_;
   ReplicaPlacer& placer_;
   MatchSpec spec_;  // As requested.
+  std::string preferred_node_;
   std::string build_;
   OperationPointer operation_;
   std::function<bool()> is_draining_;
@@ -230,8 +232,9 @@ class Creation : public std::enable_shared_from_this<Creation> {
 }  // namespace
 
 void start_creation(ServiceContext& context, MatchLocator& locator, ReplicaPlacer& placer,
-                    MatchSpec spec, OperationPointer operation, std::function<bool()> is_draining) {
-  std::make_shared<Creation>(context, locator, placer, std::move(spec), std::move(operation),
+                    CreateMatchRequest request, OperationPointer operation,
+                    std::function<bool()> is_draining) {
+  std::make_shared<Creation>(context, locator, placer, std::move(request), std::move(operation),
                              std::move(is_draining))
       ->start_attempt();
 }

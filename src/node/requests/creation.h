@@ -10,6 +10,7 @@ class ReplicaPlacer;
 
 // Completes `operation`. While `is_draining` returns true, it does not wait for a game to load.
 void start_creation(ServiceContext& context, MatchLocator& locator, ReplicaPlacer& placer,
-                    MatchSpec spec, OperationPointer operation, std::function<bool()> is_draining);
+                    CreateMatchRequest request, OperationPointer operation,
+                    std::function<bool()> is_draining);
 
 }  // namespace tickwire

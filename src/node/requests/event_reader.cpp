@@ -70,9 +70,11 @@ Result<bool> EventReader::Waiter::append_events(const EventPage& source,
   has_read = true;
   page.result_revision = source.result_revision;
   page.may_lack_events = source.may_lack_events;
+  const std::size_t max_byte_count =
+      EventPageBuilder::kMaxPageBytes * std::max(limit, kMaxPageSize) / kMaxPageSize;
   for (const SavedEvent& saved : source.events) {
     if (types.empty() || std::ranges::count(*indices, saved.event.type.index) > 0) {
-      if (page.events.size() == limit || byte_count >= EventPageBuilder::kMaxPageBytes) {
+      if (page.events.size() == limit || byte_count >= max_byte_count) {
         return false;
       }
       page.events.push_back(saved);
@@ -95,7 +97,8 @@ void EventReader::Waiter::finish(const Status& status) const {
 
 void EventReader::handle_request(const ReadEventsRequest& request,
                                  Callback<ControlResponse> respond) {
-  if (request.wait_time == 0s && request.types.empty() && !request.is_decoded) {
+  if (request.wait_time == 0s && request.types.empty() && !request.is_decoded &&
+      request.limit <= kMaxPageSize) {
     forward_read(request, [first = request.first_sequence, respond = std::move(respond)](
                               ControlResponse response, const std::string& /*build*/) {
       if (auto* const page = std::get_if<EventPage>(&response.body)) {

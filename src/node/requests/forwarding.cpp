@@ -9,7 +9,6 @@
 namespace tickwire {
 namespace {
 
-constexpr Duration kQueryTimeout = 200ms;
 constexpr Duration kCommandTimeout = 2s;
 // A command with an id can follow a failover, so it gives up on a silent primary sooner.
 constexpr Duration kRepeatableCommandTimeout = 500ms;
@@ -235,8 +234,8 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
 
   void call_replica(const WorkerEndpoint& worker, const ControlRequest& request,
                     Callback<Result<ServeResponse>> callback, bool accepts_standby = false) {
-    Duration timeout =
-        is_slow() ? 2 * std::max(kQueryTimeout, context_.options.failure_timeout) : kQueryTimeout;
+    Duration timeout = is_slow() ? 2 * std::max(kPeerCallTimeout, context_.options.failure_timeout)
+                                 : kPeerCallTimeout;
     if (is_queued_for_tick(request)) {
       timeout = is_repeatable(request) ? kRepeatableCommandTimeout : kCommandTimeout;
     }

@@ -141,7 +141,7 @@ class Resolution : public std::enable_shared_from_this<Resolution> {
              store_status_.value_or(Status()).get_message();
     }
     if (lookup_->match && lookup_->match->revision == 0) {
-      return "the store has only reserved its id, as `tickwire migrate --ids-only` does";
+      return "the store has only reserved its id, for example for `tickwire migrate --ids-only`";
     }
     return lookup_->is_recovering ? "the store is in recovery mode"
                                   : "the store does not have its record yet";

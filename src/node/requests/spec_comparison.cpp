@@ -6,7 +6,6 @@
 namespace tickwire {
 namespace {
 
-constexpr Duration kHashTimeout = 200ms;
 // Bounds the time for which a conflicting creation occupies the worker. It covers every set of up
 // to 10 parameters.
 constexpr std::size_t kMaxCandidateCount = 1024 + 2;
@@ -99,7 +98,7 @@ void compare_spec(ServiceContext& context, const MatchSpec& spec, const RecordId
     for (const NodeRecord* const node :
          context.nodes->shuffle_nodes(context.io.get_entropy().draw_id())) {
       if (node->build == identity.build) {
-        context.rpc.call(node->control_plane, request, {kHashTimeout}, callback);
+        context.rpc.call(node->control_plane, request, {kPeerCallTimeout}, callback);
         return;
       }
     }

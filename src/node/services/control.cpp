@@ -130,7 +130,9 @@ Status validate_fields(const ReadEventsRequest& request) {
   TICKWIRE_RETURN_IF_ERROR(validate_wait_time(request.wait_time));
   TICKWIRE_RETURN_IF_ERROR(
       validate_range("the number of types", request.types.size(), 0, kMaxFilterTypeCount));
-  return validate_range("limit", request.limit, 1, kMaxPageSize);
+  // The receiving node joins a longer page from reads of kMaxPageSize events.
+  constexpr std::size_t kMaxEventLimit = 20'000;
+  return validate_range("limit", request.limit, 1, kMaxEventLimit);
 }
 
 // The other requests have only a match id.

@@ -50,6 +50,12 @@ struct ListPlayersRequest {
   TICKWIRE_FIELDS(match_id)
 };
 
+// Returns BroadcastPath, or kFailedPrecondition unless the match runs and has a broadcast.
+struct IssueBroadcastPathRequest {
+  std::string match_id;
+  TICKWIRE_FIELDS(match_id)
+};
+
 // Returns MatchStatus. With a `match_id`, the same spec again returns the existing match. Without
 // one, each request creates a match with a generated id.
 struct CreateMatchRequest {
@@ -57,7 +63,8 @@ struct CreateMatchRequest {
   // If there are players, a ReserveSeatsRequest with these two follows the creation.
   std::vector<RosterPlayer> players{};
   Duration token_lifetime = 60s;
-  TICKWIRE_FIELDS(spec, players, token_lifetime)
+  std::string preferred_node{};  // Gets the primary if it has capacity. Empty for any node.
+  TICKWIRE_FIELDS(spec, players, token_lifetime, preferred_node)
 };
 
 // Returns IssuedToken.
@@ -165,7 +172,8 @@ using ControlRequest =
     std::variant<CreateMatchRequest, IssueTokenRequest, GetMatchRequest, ListMatchesRequest,
                  SendCommandRequest, KickPlayerRequest, EndMatchRequest, ReadEventsRequest,
                  GetResultRequest, AcknowledgeResultRequest, ListWorkersRequest, AbortMatchRequest,
-                 ReadCompletionsRequest, ReserveSeatsRequest, ListPlayersRequest>;
+                 ReadCompletionsRequest, ReserveSeatsRequest, ListPlayersRequest,
+                 IssueBroadcastPathRequest>;
 
 // From a record of the match.
 struct MatchSummary {
@@ -266,6 +274,11 @@ struct IssuedToken {
   TICKWIRE_FIELDS(token, expiry_time)
 };
 
+struct BroadcastPath {
+  std::string path;  // Contains the credential. A segment's name completes it.
+  TICKWIRE_FIELDS(path)
+};
+
 struct AppliedTick {
   Tick tick = 0;
   std::string reply{};  // The game's, to a command.
@@ -351,7 +364,7 @@ struct WorkerPage {
 struct ControlResponse {
   Status status;
   std::variant<std::monostate, MatchStatus, MatchPage, IssuedToken, AppliedTick, EventPage,
-               MatchResult, WorkerPage, CompletionPage, RosterTokens, PlayerList>
+               MatchResult, WorkerPage, CompletionPage, RosterTokens, PlayerList, BroadcastPath>
       body;
   TICKWIRE_FIELDS(status, body)
 };

@@ -34,7 +34,8 @@ std::string_view to_string(NodeEventKind kind) {
                               "store_error",
                               "voters_missing",
                               "match_unresolved",
-                              "match_id_collision"};
+                              "match_id_collision",
+                              "broadcast_error"};
   static_assert(kNames.size() == kNodeEventKindCount);
   return kNames.at(static_cast<std::size_t>(kind));
 }

@@ -42,9 +42,10 @@ enum class NodeEventKind : std::uint8_t {
   kVotersMissing,  // A match has fewer voters than the cluster allows. Reported by the primary.
   kMatchUnresolved,
   kMatchIdCollision,  // Two incarnations have the same match id.
+  kBroadcastError,    // A replica or its node has dropped a segment.
 };
 inline constexpr std::size_t kNodeEventKindCount =
-    static_cast<std::size_t>(NodeEventKind::kMatchIdCollision) + 1;
+    static_cast<std::size_t>(NodeEventKind::kBroadcastError) + 1;
 
 // Returns the name of `kind` in snake case, such as "primary_changed".
 [[nodiscard]] std::string_view to_string(NodeEventKind kind);

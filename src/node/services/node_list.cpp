@@ -27,6 +27,17 @@ NodeList::DomainCounts count_domains(const NodeList::Nodes& nodes, const auto& i
   return {worker_count, machines.size(), zones.size()};
 }
 
+std::map<std::string, int> count_machines_by_zone(const NodeList::Nodes& nodes) {
+  std::map<std::string, int> sizes;
+  std::unordered_set<std::string_view> machines;
+  for (const auto& node : nodes) {
+    if (node->state != MembershipState::kDraining && machines.insert(node->get_machine()).second) {
+      ++sizes[node->get_zone()];
+    }
+  }
+  return sizes;
+}
+
 std::string_view get_node_name(const std::shared_ptr<const NodeRecord>& node) {
   return node->get_name();
 }
@@ -74,7 +85,10 @@ Result<NodeRecord> decode_node_record(ByteSpan bytes) {
 }
 
 NodeList::NodeList(Nodes nodes) : nodes_(std::move(nodes)) {
-  std::ranges::sort(nodes_, {}, get_node_name);
+  if (!std::ranges::is_sorted(nodes_, {}, get_node_name)) {
+    std::ranges::sort(nodes_, {}, get_node_name);
+  }
+  zone_sizes_ = count_machines_by_zone(nodes_);
   voter_counts_ = count_domains(nodes_, [](const NodeRecord&) { return true; });
   for (const auto& node : nodes_) {
     if (!node->is_witness_only && !build_counts_.contains(node->build)) {
@@ -84,15 +98,15 @@ NodeList::NodeList(Nodes nodes) : nodes_(std::move(nodes)) {
   }
 }
 
+NodeList::NodeList(Nodes nodes, const NodeList& previous)
+    : nodes_(std::move(nodes)),
+      voter_counts_(previous.voter_counts_),
+      zone_sizes_(previous.zone_sizes_),
+      build_counts_(previous.build_counts_) {}
+
 const NodeRecord* NodeList::find_node(std::string_view name) const {
   const auto node = std::ranges::lower_bound(nodes_, name, {}, get_node_name);
   return node != nodes_.end() && (*node)->get_name() == name ? node->get() : nullptr;
-}
-
-const NodeRecord* NodeList::find_node_of_worker(WorkerId id) const {
-  const auto node =
-      std::ranges::find_if(nodes_, [&](const auto& other) { return other->has_worker(id); });
-  return node != nodes_.end() ? node->get() : nullptr;
 }
 
 // std::shuffle differs between standard libraries, and the simulator must not.

@@ -90,17 +90,20 @@ class NodeList {
   NodeList() = default;
   // Requires distinct names.
   explicit NodeList(Nodes nodes);
+  // `nodes` are those of `previous`, in its order, and differ at most in their loads.
+  NodeList(Nodes nodes, const NodeList& previous);
 
   // Sorted by name.
   [[nodiscard]] const Nodes& get_nodes() const { return nodes_; }
-  // Both return null if there is none. The second takes linear time.
+  // Returns null if there is none.
   [[nodiscard]] const NodeRecord* find_node(std::string_view name) const;
-  [[nodiscard]] const NodeRecord* find_node_of_worker(WorkerId id) const;
   // Returns all nodes in an order that depends only on `seed`. The list owns them.
   [[nodiscard]] std::vector<const NodeRecord*> shuffle_nodes(std::uint64_t seed) const;
 
   // Over the active nodes of all builds, including those that are witnesses only.
   [[nodiscard]] const DomainCounts& get_voter_counts() const { return voter_counts_; }
+  // By zone, the number of machines that have a node which is not draining.
+  [[nodiscard]] const std::map<std::string, int>& get_zone_sizes() const { return zone_sizes_; }
   // Over the active nodes that can host `build`.
   [[nodiscard]] DomainCounts get_build_counts(std::string_view build) const;
   // True if a node hosts matches, but cannot host those of this program with `build`.
@@ -111,6 +114,7 @@ class NodeList {
  private:
   Nodes nodes_;
   DomainCounts voter_counts_;
+  std::map<std::string, int> zone_sizes_;
   std::map<std::string, DomainCounts, std::less<>> build_counts_;
 };
 

@@ -48,6 +48,8 @@ enum class RpcMethod : std::uint8_t {
   kOfferHistory = 110,
   kReadArchivedHistory = 111,
   kServeRequest = 120,
+  kListSegments = 140,
+  kReadSegmentPart = 141,
 };
 
 struct RpcRequestMessage {

@@ -27,6 +27,5 @@ struct RetryPolicy {
 
 // For an operation that a backend or a player waits for.
 inline constexpr RetryPolicy kInteractiveRetryPolicy{.min_delay = 25ms, .max_delay = 400ms};
-inline constexpr RetryPolicy kBackgroundRetryPolicy{.min_delay = 250ms, .max_delay = 5s};
 
 }  // namespace tickwire

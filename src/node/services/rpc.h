@@ -16,6 +16,12 @@ namespace tickwire {
 template <class Value>
 using Callback = std::function<void(Value)>;
 
+// The timeouts of calls that their server answers at once. A probe goes to several workers, and the
+// caller needs only one answer. No request of a player or a backend waits for a directory call.
+inline constexpr Duration kProbeCallTimeout = 150ms;
+inline constexpr Duration kPeerCallTimeout = 200ms;
+inline constexpr Duration kDirectoryCallTimeout = 300ms;
+
 struct CallOptions {
   Duration timeout{};
   // Lets the server execute a retransmitted request again instead of retaining the response.

@@ -64,7 +64,7 @@ Result<IssuedToken> issue_token(ServiceContext& context, const IssueTokenRequest
                            .expiry_time = now + request.lifetime,
                            .incarnation = config.incarnation,
                            .issue_term = config.term,
-                           .issue_tick = tick};
+                           .issue_tick = std::max(tick, config.min_tick)};
   const TokenAddresses list = list_token_addresses(config, context.nodes->get_nodes());
   Result<std::string> token =
       issue_connect_token(*context.options.keyring, claims, list.addresses,

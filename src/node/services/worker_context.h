@@ -35,7 +35,8 @@ struct WorkerContext : ServiceContext {
   std::uint64_t last_game_id = 0;
   CommitPacer commit_pacer;
   PeerDelay peer_delay;
-  bool has_tick_backlog = false;  // The running tick should skip its snapshots.
+  bool has_tick_backlog = false;   // The running tick should skip its snapshots.
+  Duration max_encode_interval{};  // See CapacityPlan.
   // An upper bound for the time that a datagram has waited to be read.
   Duration last_task_duration{};
   bool is_simulation_slice_open = false;  // The match that has just simulated may continue.

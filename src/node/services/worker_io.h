@@ -21,7 +21,7 @@ enum class WorkKind : std::uint8_t {
 };
 
 // What a background task does, from which the simulator derives its duration.
-enum class BackgroundWork : std::uint8_t { kMatchStart, kCheckpoint, kDestruction };
+enum class BackgroundWork : std::uint8_t { kMatchStart, kCheckpoint, kDestruction, kBroadcast };
 
 // A primary reports the delay from a tick's scheduled time to each of these stages.
 enum class TickStage : std::uint8_t { kStarted, kReplicated, kReleased };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "transport/estimation/parity_policy.h"
+#include "transport/relay_address.h"
 
 namespace tickwire {
 namespace {
@@ -16,22 +17,27 @@ constexpr PacketNumber kMaxUnreportedCount = 448;
 }  // namespace
 
 ClientLink::ClientLink(GatewayState& gateway, const SessionKeys& keys, ReplicaId replica,
-                       int tick_rate, double max_rate)
-    : gateway_(gateway),
+                       int tick_rate, double max_rate, std::size_t path_index)
+    : gateway_(&gateway),
+      path_index_(static_cast<std::uint8_t>(path_index)),
       max_rate_(max_rate),
-      cipher_(keys, replica, PacketCipher::Side::kServer),
+      cipher_(keys, replica, PacketCipher::Side::kServer, path_index),
       estimator_(tick_rate) {}
 
 OpenedPacket ClientLink::open(std::span<std::byte> datagram) {
   return cipher_.open(datagram, datagram.subspan(kClientHeaderBytes));
 }
 
-bool ClientLink::accept(const OpenedPacket& packet, const ClientMessage& message,
-                        const Address& source, TimePoint receive_time) {
-  const bool is_newest = cipher_.accept(packet.number);
+void ClientLink::handle_message(PacketNumber number, const ClientMessage& message,
+                                const Address& source, TimePoint receive_time) {
+  const bool is_newest = number > newest_number_;
+  newest_number_ = std::max(newest_number_, number);
   if (source != address_) {
     validate_path(message, source, is_newest, receive_time);
-  } else if (is_newest && message.report) {
+    return;
+  }
+  receive_time_ = receive_time;
+  if (is_newest && message.report) {
     const auto sample = estimator_.handle_report(*message.report, receive_time);
     path_mtu_.handle_report(*message.report, estimator_.get_round_trip_time(), receive_time);
     if (sample) {
@@ -39,7 +45,6 @@ bool ClientLink::accept(const OpenedPacket& packet, const ClientMessage& message
       budget_.handle_sample(*sample, estimator_);
     }
   }
-  return is_newest;
 }
 
 // Until the new address answers, it gets one challenge per datagram, and no challenge is larger
@@ -48,7 +53,8 @@ void ClientLink::validate_path(const ClientMessage& message, const Address& sour
                                TimePoint now) {
   const bool is_candidate = candidate_ && candidate_->address == source;
   if (is_candidate && message.path_response == candidate_->challenge) {
-    set_address(source, gateway_.arrival_ip);
+    set_address(source, gateway_->arrival_ip);
+    receive_time_ = now;
     return;
   }
   // A stalled client sends each message through both IP families, and one may always be slower.
@@ -56,14 +62,14 @@ void ClientLink::validate_path(const ClientMessage& message, const Address& sour
     return;
   }
   if (!is_candidate) {
-    candidate_ = {source, gateway_.io.get_entropy().draw_id()};
+    candidate_ = {source, gateway_->io.get_entropy().draw_id()};
   }
-  Bytes& body = gateway_.scratch.message;
+  Bytes& body = gateway_->scratch.message;
   body.clear();
   write_server_message({.path_challenge = candidate_->challenge}, body);
   const std::size_t size =
       cipher_.send(PacketType::kServerData, body, source,
-                   gateway_.io.get_client_sink().select_source(gateway_.arrival_ip));
+                   gateway_->io.get_client_sink().select_source(gateway_->arrival_ip));
   estimator_.record_send(cipher_.get_next_number() - 1, size, now);
 }
 
@@ -75,6 +81,7 @@ void ClientLink::set_address(const Address& address, const IpAddress& local_ip) 
       path_mtu_ = {};
     }
     address_ = address;
+    estimator_.set_retransmitting(is_relay_address(address));
     candidate_.reset();
     restart();
   }
@@ -88,7 +95,7 @@ void ClientLink::restart() {
 }
 
 std::size_t ClientLink::send_message(const ServerMessage& message, TimePoint now) {
-  Bytes& body = gateway_.scratch.message;
+  Bytes& body = gateway_->scratch.message;
   body.clear();
   write_server_message(message, body);
   const std::size_t size = cipher_.send(PacketType::kServerData, body, *address_, get_sink());
@@ -103,8 +110,8 @@ std::size_t ClientLink::send_message(const ServerMessage& message, TimePoint now
 
 std::optional<SentSnapshot> ClientLink::send_snapshot(const ServerMessage& message,
                                                       ByteSpan snapshot, const SnapshotPlan& plan,
-                                                      TimePoint now) {
-  Bytes& payload = gateway_.scratch.message;
+                                                      bool is_paced, TimePoint now) {
+  Bytes& payload = gateway_->scratch.message;
   payload.clear();
   write_server_message(message, payload);
   payload.insert(payload.end(), snapshot.begin(), snapshot.end());
@@ -126,7 +133,7 @@ std::optional<SentSnapshot> ClientLink::send_snapshot(const ServerMessage& messa
       .payload_size = payload.size(),
       .byte_count = transfer_.shard_count * (layout.get_shard_size() + shard_overhead),
       .last_packet = transfer_.first_number + transfer_.shard_count - 1};
-  send_burst(payload, /*ignores_budget=*/!plan.is_paced, now);
+  send_burst(payload, /*ignores_budget=*/!is_paced, now);
   if (has_unsent_shards()) {
     unsent_payload_ = payload;
   }
@@ -142,7 +149,7 @@ void ClientLink::send_unsent_shards(bool ignores_budget, TimePoint now) {
 
 void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now) {
   DatagramSink& sink = get_sink();
-  Bytes& header = gateway_.scratch.shard_header;
+  Bytes& header = gateway_->scratch.shard_header;
   const auto [min_count, max_queue] = burst_limit_.get_limits(estimator_.get_shard_loss_rate());
   const std::size_t wire_size = transfer_.layout.get_shard_size() + kShardOverheadBytes;
   std::optional<std::uint32_t> payload_size;
@@ -193,6 +200,10 @@ std::size_t ClientLink::send_path_probe(bool is_search_allowed, TimePoint now) {
     send_probe(kServerOverheadBytes);
   }
   return byte_count;
+}
+
+void ClientLink::send_empty_probe(TimePoint now) {
+  record_send(cipher_.send(PacketType::kPathProbe, {}, *address_, get_sink()), now);
 }
 
 void ClientLink::record_send(std::size_t size, TimePoint now) {

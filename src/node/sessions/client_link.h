@@ -14,37 +14,42 @@ class ClientLink {
  public:
   // `max_rate` is the match's cap, in bytes per second.
   ClientLink(GatewayState& gateway, const SessionKeys& keys, ReplicaId replica, int tick_rate,
-             double max_rate);
+             double max_rate, std::size_t path_index = 0);
 
+  // These two are for the link of path 0, whose cipher opens the datagrams of both paths.
   // Decrypts in place, and changes no state.
   [[nodiscard]] OpenedPacket open(std::span<std::byte> datagram);
-  // Records a packet that has proved valid, and validates `source` if it is new. Returns true if
-  // the packet is the client's newest.
-  bool accept(const OpenedPacket& packet, const ClientMessage& message, const Address& source,
-              TimePoint receive_time);
+  // Records a packet that has proved valid. Returns true if it is the client's newest.
+  bool accept(PacketNumber number) { return cipher_.accept(number); }
+  // Takes an accepted message of this path, and validates `source` if it is new.
+  void handle_message(PacketNumber number, const ClientMessage& message, const Address& source,
+                      TimePoint receive_time);
   // Requires that `address` has been validated. `local_ip` is the address to which the client
   // sends.
   void set_address(const Address& address, const IpAddress& local_ip);
   // Returns a sink that sends from the local address to which the client sends.
   [[nodiscard]] DatagramSink& get_sink() const {
-    return gateway_.io.get_client_sink().select_source(local_ip_);
+    return gateway_->io.get_client_sink().select_source(local_ip_);
   }
   // Forgets what is in flight and the budget, at the start of a term.
   void restart();
+  void discard_unsent_shards() { transfer_ = {}; }
 
-  // The next four require an address.
+  // The next five require an address.
   // Returns the bytes sent, with IP and UDP headers.
   std::size_t send_message(const ServerMessage& message, TimePoint now);
   // Sends the first burst of a snapshot's shards. Requires `!has_unsent_shards()`, and a `message`
   // that fits in the first shard. Returns nullopt if the snapshot exceeds kMaxDataShardCount.
   std::optional<SentSnapshot> send_snapshot(const ServerMessage& message, ByteSpan snapshot,
-                                            const SnapshotPlan& plan, TimePoint now);
+                                            const SnapshotPlan& plan, bool is_paced, TimePoint now);
   // Sends the next burst of a snapshot, if the budget allows, or all of it if `ignores_budget`.
   // Requires `has_unsent_shards()`.
   void send_unsent_shards(bool ignores_budget, TimePoint now);
   // Sends a probe of the path's MTU, if one is due. Call after the other datagrams of a tick.
   // Returns the bytes sent.
   std::size_t send_path_probe(bool is_search_allowed, TimePoint now);
+  // Sends the smallest datagram that the client reports, which measures an idle path.
+  void send_empty_probe(TimePoint now);
 
   // Returns true if an event block may be sent, given that the next chance comes after `interval`.
   // Only a block of a backlog makes the budget grow; any other is a repeat.
@@ -57,6 +62,9 @@ class ClientLink {
   }
   // `report_delay` is the extra delay of the client's reports if it does not send in every tick.
   [[nodiscard]] LinkState get_state(Duration report_delay, TimePoint now) const;
+  [[nodiscard]] std::size_t get_path_index() const { return path_index_; }
+  // Returns when a message last arrived from the validated address.
+  [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
   [[nodiscard]] const std::optional<Address>& get_address() const { return address_; }
   // Returns the largest UDP payload that the path carries now.
   [[nodiscard]] std::size_t get_datagram_size() const { return path_mtu_.get_datagram_size(); }
@@ -91,9 +99,12 @@ class ClientLink {
   // As `record_send`, but does not inform `path_mtu_`.
   void charge_datagram(std::size_t size, TimePoint now);
 
-  GatewayState& gateway_;
+  GatewayState* gateway_;
   std::optional<Address> address_;
+  std::uint8_t path_index_;
   IpAddress local_ip_{};
+  PacketNumber newest_number_ = 0;  // Of the messages on this path.
+  TimePoint receive_time_ = TimePoint::min();
   TimePoint send_time_;
   TimePoint message_idle_time_;
   double max_rate_;

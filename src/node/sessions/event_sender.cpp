@@ -38,6 +38,12 @@ void EventSender::assume_acknowledged(EventSequence next_event) {
   }
 }
 
+void EventSender::forget_packet_numbers() {
+  for (Block& block : blocks_) {
+    block.last_packet = 0;
+  }
+}
+
 void EventSender::advance(EventSequence next_event) {
   acknowledged_ = std::max(acknowledged_, std::min(next_event, log_.get_next_sequence()));
   oldest_event_ = std::max(oldest_event_, acknowledged_);

@@ -44,6 +44,9 @@ class EventSender {
                    PacketNumber reported_packet);
   // Takes what another replica says that the client has acknowledged, until the client speaks.
   void assume_acknowledged(EventSequence next_event);
+  // Call when the packet numbers become those of another path. The next message of the client then
+  // shows each block that it lacks as lost.
+  void forget_packet_numbers();
   [[nodiscard]] EventSequence get_acknowledged() const { return acknowledged_; }
   // True if the client itself has acknowledged every event of its audience below `end`.
   bool is_delivered(EventSequence end) {

@@ -29,6 +29,7 @@ struct SentSnapshot {
   std::size_t payload_size = 0;
   std::size_t byte_count = 0;    // Of all shards, with IP and UDP headers.
   PacketNumber last_packet = 0;  // A lower bound for the last shard's packet number.
+  bool uses_secondary_link = false;
 };
 
 enum class BlockMode : std::uint8_t {
@@ -53,6 +54,7 @@ struct SendPlan {
   // The client's datagrams arrive, so a link status may confirm that.
   bool is_uplink_active = false;
   bool allows_path_search = false;  // The path may be probed for a larger MTU.
+  bool alternates_paths = false;    // The secondary link may take the snapshot.
   bool is_link_limited = false;     // A higher budget rate would have allowed more to be sent.
 };
 

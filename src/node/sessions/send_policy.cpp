@@ -1,5 +1,6 @@
 #include "node/sessions/send_policy.h"
 
+#include <bit>
 #include <limits>
 
 #include "transport/estimation/send_budget.h"
@@ -13,6 +14,8 @@ using TickWindow = std::bitset<kMaxTickRate>;  // Indexed by age in ticks.
 // The longest time without a datagram to a client, whatever its snapshot rate is.
 constexpr Duration kProbeInterval = 60ms;
 constexpr Duration kMinRateInterval = Duration(1s) / kMinSnapshotRate;
+// A surplus earlier in the second excuses no longer gap, which a new primary would not make up.
+constexpr Duration kMaxSnapshotGap = 150ms;
 // A baseline is stale if it is this much older than the round trip explains.
 constexpr Duration kStaleBaselineMargin = 400ms;
 // What jitter and the waits for the next input and tick usually add to the age of a baseline.
@@ -37,6 +40,14 @@ constexpr Duration kMaxOutageRepeatRoundTrip = 60ms;
 // that the next one need not be skipped.
 constexpr double kRepairShare = 0.9;
 constexpr Tick kRepairCountAfterShrink = 2;
+// On a link that is full, a snapshot repeats the chunks of at most this time, which covers a usual
+// outage. If the client has not decoded what it received in the second time, it needs more, and
+// gets the third constant's number of datagrams, or of ticks' allowances.
+constexpr Duration kFullLinkRepeatDuration = 85ms;
+constexpr Duration kMaxUndecodedDuration = 100ms;
+constexpr double kFullLinkRepairFactor = 2;
+// While the capacity is stale, the snapshots of such ticks have that size too.
+constexpr Tick kCapacityProbeInterval = 3;
 // What a datagram needs apart from its snapshot.
 constexpr std::size_t kUsualMessageAndTailBytes = 56;
 // With much loss that is independent, as a small depth shows, some snapshots of one datagram are
@@ -44,6 +55,8 @@ constexpr std::size_t kUsualMessageAndTailBytes = 56;
 constexpr double kMinDuplicateLossRate = 0.07;
 constexpr std::uint8_t kMaxIndependentLossDepth = 5;
 constexpr Tick kDuplicateInterval = 4;
+// A link has bandwidth to spare if no snapshot has been skipped for this long.
+constexpr Duration kSpareBandwidthTime = 3s;
 // The margin below the cap covers the one snapshot by which a second can exceed its allowance.
 constexpr double kCapShare = 0.97;
 
@@ -131,7 +144,8 @@ SendPlan SendPolicy::plan_tick(const TickHistory& history, const LinkState& link
   SendPlan plan{
       .is_probe_due = link.idle_time >= kProbeInterval,
       .is_uplink_active = link.round_trip_time > 0s && link.flow < LinkFlow::kSilent,
-      .allows_path_search = link.kind != LinkKind::kStalling && !context_.gateway.is_congested};
+      .allows_path_search = link.kind != LinkKind::kStalling && !context_.gateway.is_congested,
+      .alternates_paths = link.alternates_paths};
   plan_snapshot(history, link, plan);
   plan.events.block_mode = get_block_mode(link, plan.snapshot.has_value());
   if (plan.snapshot || plan.is_probe_due) {
@@ -218,9 +232,16 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
     window_ = remove_surplus(sent_tick_ ? window_ : TickWindow().set(), context_.tick_rate);
   }
 
-  const Tick chain_interval = choose_chain_interval(
-      sizes_, link, allowance, static_cast<Tick>(context_.tick_rate / context_.snapshot_rate_limit),
-      context_.count_ticks(kMinRateInterval));
+  // Where datagrams are lost, a folded snapshot is little larger than a chained one, and no loss
+  // makes it useless.
+  const bool avoids_chains =
+      link.kind == LinkKind::kSteady && !link.is_lossless && !is_capped(link);
+  const Tick chain_interval =
+      avoids_chains ? 0
+                    : choose_chain_interval(
+                          sizes_, link, allowance,
+                          static_cast<Tick>(context_.tick_rate / context_.snapshot_rate_limit),
+                          context_.count_ticks(kMinRateInterval));
   const auto in_flight = chain_.get_entries();
   const bool can_chain = !in_flight.empty() && history.has_baseline(in_flight.back().tick);
   const bool is_due = is_snapshot_due(link) && !link.has_unsent_shards;
@@ -241,12 +262,18 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
     // snapshot.
     const bool is_expensive =
         can_chain ? link.has_unsent_shards && is_recovery_slow(link.long_term_rate) : is_recovery;
-    snapshot.is_required = !is_chain_due && is_below_min_rate(link, is_expensive);
+    // The mean lags behind a snapshot that cannot be chained, and grows with each one that is lost.
+    const double byte_count =
+        is_expensive && is_recovering()
+            ? recovery_bytes_
+            : std::max(mean_snapshot_bytes_, can_chain ? 0 : acknowledged_bytes_);
+    snapshot.is_required = !is_chain_due && is_below_min_rate(link, byte_count, is_expensive);
     if (!is_chain_due && !snapshot.is_required) {
       plan.extends_stream =
           snapshot.baseline && !context_.is_shedding() && !context_.gateway.is_highly_loaded;
       if (plan.extends_stream) {
         limited_tick_ = tick;
+        attempts_ <<= 1;
       }
       return;
     }
@@ -255,12 +282,16 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
       snapshot.baseline = in_flight.back().tick;
     }
   }
-  snapshot.parity_loss_rate = get_parity_loss_rate(link, snapshot.kind);
   // A full snapshot is large enough to overflow a queue that has held every delta.
   snapshot.is_paced = link.is_budgeted() || !snapshot.baseline;
   snapshot.acknowledged = baseline_;
   snapshot.redundancy = choose_redundancy(link, snapshot, allowance);
+  // On a full link, a deeper window repairs more than the same bytes of parity.
+  snapshot.parity_loss_rate = snapshot.redundancy.depth != 0 && limited_tick_ > snapshot.baseline
+                                  ? 0
+                                  : get_parity_loss_rate(link, snapshot.kind);
   snapshot.min_parity_count = needs_duplicate(link, snapshot, allowance) ? 1 : 0;
+  attempts_ = attempts_ << 1 | (snapshot.kind == SnapshotKind::kChained ? 0 : 1);
   window_[0] = true;
   sent_tick_ = tick;
   if (snapshot.kind == SnapshotKind::kRecovery) {
@@ -311,10 +342,11 @@ std::optional<Tick> SendPolicy::choose_variable_link_baseline(const LinkState& l
 
 Redundancy SendPolicy::choose_redundancy(const LinkState& link, const SnapshotPlan& plan,
                                          double allowance) const {
-  // The depth counts attempts, and a skipped or chained snapshot is none.
-  if (plan.kind != SnapshotKind::kAcknowledged || link.kind != LinkKind::kSteady ||
-      limited_tick_ > *plan.baseline) {
+  if (plan.kind != SnapshotKind::kAcknowledged || link.kind != LinkKind::kSteady) {
     return {};
+  }
+  if (limited_tick_ > *plan.baseline) {
+    return choose_full_link_redundancy(link, plan, allowance);
   }
   // The client may have missed more snapshots than the depth covers if its acknowledgement is
   // overdue, or if they were too large for the path.
@@ -322,17 +354,51 @@ Redundancy SendPolicy::choose_redundancy(const LinkState& link, const SnapshotPl
       context_.count_ticks(link.round_trip_time + kAcknowledgementDelay) + requested_depth_;
   const bool is_overdue = planned_tick_ - *plan.baseline > max_age ||
                           planned_tick_ - shrink_tick_ < kRepairCountAfterShrink;
-  const double repair_size = std::min<double>(allowance * kRepairShare, UINT16_MAX);
-  return {
-      .depth = requested_depth_,
-      .repair_size = static_cast<std::uint16_t>(is_overdue ? repair_size : 0),
-      .target_size = static_cast<std::uint16_t>(link.max_shard_size - kUsualMessageAndTailBytes)};
+  const auto repair_size =
+      static_cast<std::uint16_t>(std::min<double>(allowance * kRepairShare, UINT16_MAX));
+  const auto target_size =
+      static_cast<std::uint16_t>(link.max_shard_size - kUsualMessageAndTailBytes);
+  // With long bursts of loss, repeats fill the first datagram. At 10% that lowers the view lag's
+  // p99.9 by 2 ms, for 6% more bytes.
+  const bool fills_datagram =
+      requested_depth_ > kMaxIndependentLossDepth && 2 * target_size < allowance &&
+      planned_tick_ - limited_tick_ > context_.count_ticks(kSpareBandwidthTime) &&
+      !context_.gateway.is_congested;
+  return {.depth = requested_depth_,
+          .repair_size = is_overdue       ? repair_size
+                         : fills_datagram ? target_size
+                                          : std::uint16_t{0},
+          .target_size = target_size};
+}
+
+Redundancy SendPolicy::choose_full_link_redundancy(const LinkState& link, const SnapshotPlan& plan,
+                                                   double allowance) const {
+  // A cap has no queue, so a large snapshot leaves at once, and is the better repair of an outage.
+  // Without loss, chained snapshots save more.
+  if (is_capped(link) && (link.is_lossless || !link.has_low_loss)) {
+    return {};
+  }
+  // Each chunk is in two snapshots at least, because a large one takes long to solve for.
+  const int min_depth = std::countr_zero(attempts_ & (attempts_ - 1)) + 1;
+  const auto max_depth = static_cast<int>(context_.count_ticks(kFullLinkRepeatDuration));
+  const int depth = requested_depth_ == 0 ? max_depth : std::min<int>(requested_depth_, max_depth);
+  const bool needs_repair = planned_tick_ - *plan.baseline >
+                            context_.count_ticks(link.flight_time + kMaxUndecodedDuration);
+  // Only the gap between two shards can show that the link has become faster.
+  const bool measures_capacity =
+      link.is_capacity_stale && !is_capped(link) && planned_tick_ % kCapacityProbeInterval == 0;
+  const auto datagram_size = static_cast<double>(link.max_shard_size - kUsualMessageAndTailBytes);
+  const double size = !plan.is_required && (needs_repair || measures_capacity)
+                          ? std::max(datagram_size, allowance) * kFullLinkRepairFactor
+                          : allowance * kRepairShare;
+  return {.depth = static_cast<std::uint8_t>(std::max(min_depth, depth)),
+          .repair_size = static_cast<std::uint16_t>(std::min<double>(size, UINT16_MAX))};
 }
 
 bool SendPolicy::needs_duplicate(const LinkState& link, const SnapshotPlan& plan,
                                  double allowance) const {
   return plan.redundancy.depth != 0 && plan.redundancy.depth <= kMaxIndependentLossDepth &&
-         link.loss_rate > kMinDuplicateLossRate &&
+         link.loss_rate > kMinDuplicateLossRate && !link.alternates_paths &&
          (planned_tick_ + context_.rate_phase) % kDuplicateInterval == 0 &&
          2 * mean_snapshot_bytes_ < allowance && !context_.is_shedding() &&
          !context_.gateway.is_congested;
@@ -342,10 +408,17 @@ double SendPolicy::get_allowance(const LinkState& link, bool is_recovery) const 
   const double cap = context_.max_rate * kCapShare;
   double rate = link.is_budgeted() ? std::min(link.usable_rate, cap) : cap;
   if (link.has_event_backlog) {
-    rate = std::min(link.rate, cap) *
-           (can_carry_min_rate(link, is_recovery) ? kSnapshotShare : kSlowLinkSnapshotShare);
+    const double byte_count =
+        is_recovery && is_recovering() ? recovery_bytes_ : mean_snapshot_bytes_;
+    rate = std::min(link.rate, cap) * (can_carry_min_rate(link, byte_count, is_recovery)
+                                           ? kSnapshotShare
+                                           : kSlowLinkSnapshotShare);
   }
   return rate / context_.tick_rate;
+}
+
+bool SendPolicy::is_capped(const LinkState& link) const {
+  return context_.max_rate * kCapShare < link.usable_rate;
 }
 
 double SendPolicy::get_max_deficit() const {
@@ -383,8 +456,8 @@ bool SendPolicy::is_recovery_slow(double rate) const {
   return is_recovering() && recovery_bytes_ > rate * to_seconds(kMaxRecoveryDuration);
 }
 
-bool SendPolicy::is_below_min_rate(const LinkState& link, bool is_recovery) {
-  if (link.was_interrupted || !can_carry_min_rate(link, is_recovery)) {
+bool SendPolicy::is_below_min_rate(const LinkState& link, double byte_count, bool is_recovery) {
+  if (link.was_interrupted || !can_carry_min_rate(link, byte_count, is_recovery)) {
     // The minimum does not apply, and what is skipped now is not made up later. A join under the
     // worker's limit is the exception, because the rate that follows it has no slack.
     const bool is_compensated = !has_had_baseline_ && context_.is_shedding();
@@ -393,13 +466,16 @@ bool SendPolicy::is_below_min_rate(const LinkState& link, bool is_recovery) {
                      kMinSnapshotRate;
     return false;
   }
-  return (window_ << (kMaxTickRate - context_.tick_rate)).count() < kMinSnapshotRate;
+  const bool is_gap_long = sent_tick_ && link.kind == LinkKind::kSteady &&
+                           link.flow == LinkFlow::kClear && !link.has_unsent_shards &&
+                           planned_tick_ - *sent_tick_ >= context_.count_ticks(kMaxSnapshotGap);
+  return is_gap_long || (window_ << (kMaxTickRate - context_.tick_rate)).count() < kMinSnapshotRate;
 }
 
-bool SendPolicy::can_carry_min_rate(const LinkState& link, bool is_recovery) const {
+bool SendPolicy::can_carry_min_rate(const LinkState& link, double byte_count,
+                                    bool is_recovery) const {
   const double min_rate =
-      (is_recovery && is_recovering() ? recovery_bytes_ : mean_snapshot_bytes_) * kMinSnapshotRate /
-      (link.has_event_backlog ? 1 - SendBudget::kMessageShare : 1);
+      byte_count * kMinSnapshotRate / (link.has_event_backlog ? 1 - SendBudget::kMessageShare : 1);
   // Recovery snapshots leave half of the current rate to the deltas that follow them.
   const double current_rate = std::max(link.rate, link.mean_rate) / (is_recovery ? 2 : 1);
   // A drop in capacity that is shorter than a second does not suspend the minimum.
@@ -409,7 +485,11 @@ bool SendPolicy::can_carry_min_rate(const LinkState& link, bool is_recovery) con
 void SendPolicy::record_snapshot(Tick tick, const SnapshotPlan& plan, const SentSnapshot& sent) {
   const auto byte_count = static_cast<double>(sent.byte_count);
   // The cap keeps snapshots that kMinSnapshotRate forces from reducing later allowances.
-  deficit_ = std::min(deficit_, get_max_deficit()) + byte_count;
+  deficit_ = std::min(deficit_, get_max_deficit());
+  // The secondary link has its own budget, but the match's cap is for both links together.
+  if (!sent.uses_secondary_link || context_.match.get_spec().max_downlink_kbit_s != 0) {
+    deficit_ += byte_count;
+  }
   chain_.add_snapshot({tick, plan.baseline.value_or(0), sent.last_packet});
   if (plan.kind == SnapshotKind::kRecovery) {
     recovery_bytes_ = byte_count;
@@ -418,6 +498,7 @@ void SendPolicy::record_snapshot(Tick tick, const SnapshotPlan& plan, const Sent
   }
   mean_snapshot_bytes_ += (byte_count - mean_snapshot_bytes_) / (mean_snapshot_bytes_ == 0 ? 1 : 8);
   if (plan.kind == SnapshotKind::kAcknowledged) {
+    acknowledged_bytes_ = byte_count;
     sizes_.record_acknowledged(sent.payload_size);
   } else {
     sizes_.record_chained(sent.payload_size, tick - *plan.baseline);
@@ -431,7 +512,8 @@ void SendPolicy::record_message(std::size_t byte_count) {
 LinkStatus SendPolicy::get_link_status(const LinkState& link) const {
   return {.round_trip_ms = static_cast<std::uint16_t>(link.round_trip_time / 1ms),
           .loss_rate = static_cast<std::uint8_t>(link.loss_rate * 255),
-          .is_too_slow = !can_carry_min_rate(link, false) || is_recovery_slow(link.rate)};
+          .is_too_slow = !can_carry_min_rate(link, mean_snapshot_bytes_, false) ||
+                         is_recovery_slow(link.rate)};
 }
 
 }  // namespace tickwire

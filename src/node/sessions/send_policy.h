@@ -52,10 +52,16 @@ class SendPolicy {
   [[nodiscard]] std::optional<Tick> choose_variable_link_baseline(const LinkState& link) const;
   [[nodiscard]] Redundancy choose_redundancy(const LinkState& link, const SnapshotPlan& plan,
                                              double allowance) const;
+  // For a link that has lacked room since the baseline, and so skips ticks.
+  [[nodiscard]] Redundancy choose_full_link_redundancy(const LinkState& link,
+                                                       const SnapshotPlan& plan,
+                                                       double allowance) const;
   [[nodiscard]] bool needs_duplicate(const LinkState& link, const SnapshotPlan& plan,
                                      double allowance) const;
   // Returns the bytes per tick that the snapshots may take.
   [[nodiscard]] double get_allowance(const LinkState& link, bool is_recovery) const;
+  // True if the match's cap is below the link's rate.
+  [[nodiscard]] bool is_capped(const LinkState& link) const;
   // Returns the deficit, in bytes, above which chained snapshots are skipped too.
   [[nodiscard]] double get_max_deficit() const;
   // True until the client acknowledges the newest recovery snapshot, or a later one.
@@ -65,9 +71,11 @@ class SendPolicy {
   [[nodiscard]] bool is_recovery_early(const LinkState& link, const SnapshotPlan& plan) const;
   // True if a recovery snapshot is in flight that takes long at `rate`.
   [[nodiscard]] bool is_recovery_slow(double rate) const;
-  // Returns true if skipping this tick would leave the last second with too few snapshots.
-  bool is_below_min_rate(const LinkState& link, bool is_recovery);
-  [[nodiscard]] bool can_carry_min_rate(const LinkState& link, bool is_recovery) const;
+  // Returns true if skipping this tick would leave the last second with too few snapshots, and the
+  // link can carry enough of `byte_count` bytes each.
+  bool is_below_min_rate(const LinkState& link, double byte_count, bool is_recovery);
+  [[nodiscard]] bool can_carry_min_rate(const LinkState& link, double byte_count,
+                                        bool is_recovery) const;
 
   const SessionContext& context_;
   bool has_had_baseline_ = false;
@@ -79,6 +87,8 @@ class SendPolicy {
   PacketNumber recovery_end_ = 0;      // The number of its last shard.
   // Bit N is set if tick `planned_tick_ - N` counts towards the minimum rate.
   std::bitset<kMaxTickRate> window_;
+  // Bit N is set if the chunk N before the newest left in a snapshot that was not chained.
+  std::uint64_t attempts_ = 0;
   bool was_limit_minimal_ = false;  // The rate limit was kMinSnapshotRate at `planned_tick_`.
   Tick planned_tick_ = 0;
   Tick limited_tick_ = 0;           // When the link last had no room for the preferred snapshot.
@@ -88,6 +98,7 @@ class SendPolicy {
   // In bytes, as sent.
   double deficit_ = 0;  // The excess over the accumulated allowance.
   double recovery_bytes_ = 0;
+  double acknowledged_bytes_ = 0;   // Of the newest snapshot against the acknowledged view.
   double mean_snapshot_bytes_ = 0;  // Of all but recovery snapshots.
   SnapshotSizes sizes_;
   SnapshotChain chain_;

@@ -106,6 +106,8 @@ class Session {
   bool has_overdue_event();
 
  private:
+  static constexpr Duration kLinkStatusInterval = 250ms;
+
   using TailMode = EventSender::TailMode;
   // What a message of a primary says about the match.
   struct Position {
@@ -125,7 +127,7 @@ class Session {
   bool read_inputs(ByteSpan input_block, std::vector<InputEntry>& entries) const;
   void check_input_gap(ByteSpan input_block, TimePoint now);
   void handle_progress(const ClientMessage& message, TimePoint now);
-  void answer_on_standby(const ClientMessage& message, TimePoint now);
+  void answer_on_standby(const ClientMessage& message, ClientLink& link, TimePoint now);
   void send_admission();
   [[nodiscard]] bool can_send() const;
   [[nodiscard]] bool is_link_status_due(const TickUpdate& update, Duration interval) const;
@@ -133,7 +135,7 @@ class Session {
   [[nodiscard]] ServerMessage make_message() const;
   [[nodiscard]] EventSequence get_event_end() const;
   void send_tick_message(ServerMessage& message, const TickUpdate& update, bool has_snapshot,
-                         TimePoint now);
+                         ClientLink& link, TimePoint now);
   // The result is valid until the next call of this function or of `send_event_blocks`.
   // The tail is to share the datagrams of `snapshot`, unless that is empty.
   ByteSpan write_event_tail(const EventPlan& plan, ByteSpan snapshot = {});
@@ -148,6 +150,19 @@ class Session {
   void send_ending_messages(TimePoint now);
   void send_final_events(TimePoint now);
 
+  [[nodiscard]] SessionKeys derive_keys() const;
+  ClientLink& find_or_create_link(std::size_t path_index);
+  // True if the secondary link has a validated address, which the client still uses.
+  [[nodiscard]] bool is_secondary_link_active(TimePoint now) const;
+  [[nodiscard]] LinkState get_secondary_link_state(TimePoint now) const;
+  // True if the secondary link is good enough for snapshots.
+  [[nodiscard]] bool is_alternating(const LinkState& main_state, TimePoint now) const;
+  // Exchanges the two links if the main one is much worse.
+  void choose_main_link(TimePoint now);
+  // Call once for each snapshot that is sent.
+  ClientLink& choose_snapshot_link(const SendPlan& plan, TimePoint now);
+  void send_secondary_probes(bool allows_path_search, TimePoint now);
+
   SessionContext& context_;
   PlayerIndex player_;
   bool has_received_datagram_ = false;  // A datagram under the session's keys has arrived.
@@ -156,6 +171,7 @@ class Session {
   bool is_client_stalled_ = false;
   bool is_client_probing_ = false;
   bool is_event_repeat_due_ = false;
+  bool is_secondary_turn_ = false;  // The last snapshot took the secondary link.
   std::uint16_t client_list_hash_ = 0;
   TimePoint receive_time_;
   // Twice what the client library can send. It bounds the time spent on decoding one client.
@@ -181,7 +197,10 @@ class Session {
   // Copied from the seat, which an ended session can outlive.
   InputSequence first_input_;
   EventSequence first_event_;
-  ClientLink link_;  // Last, because it ends with the part that `prefetch` leaves out.
+  // Null until the client uses a second path. Either link can be that of path 0.
+  std::unique_ptr<ClientLink> secondary_link_;
+  ClientLink
+      link_;  // The main link. Last, because it ends with the part that `prefetch` leaves out.
 };
 
 // Call in each step of a loop over `sessions`, which are pointers that may be null. Prefetches the

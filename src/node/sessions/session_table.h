@@ -2,6 +2,7 @@
 // seat changes: joins, rejoins, disconnects, reconnects and leaves.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -11,6 +12,11 @@ namespace tickwire {
 
 // A client sends to each replica more often than this.
 inline constexpr Duration kMaxKeepAliveSilence = 3s;
+
+inline bool has_seat_change(const Frame& frame, PlayerIndex player) {
+  return std::ranges::find(frame.seat_changes, player, &SeatChange::player) !=
+         frame.seat_changes.end();
+}
 
 class SessionTable {
  public:
@@ -50,6 +56,9 @@ class SessionTable {
   [[nodiscard]] bool has_ended_sessions() const { return !ended_sessions_.empty(); }
 
  private:
+  // A client that probes a standby sends to it more often than this.
+  static constexpr Duration kRecentTime = 300ms;
+
   struct PendingJoin {
     JoinRequest request;
     bool is_rejoin = false;

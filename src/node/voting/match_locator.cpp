@@ -145,6 +145,11 @@ void MatchLocator::read_row(const LookupPointer& lookup) {
       [this, lookup](const Result<MatchLookup>& row) {
         if (row.is_ok() && row->match) {
           lookup->add_hint({row->match->match_id, row->match->revision, row->match->record});
+          // The row may lack an outcome that this node has already published.
+          if (const auto known =
+                  find_cached_record(row->match->match_id, lookup->get_incarnation())) {
+            lookup->add_hint(*known);
+          }
           lookup->is_marked_unresolved = row->match->is_unresolved;
         }
         advance_lookup(lookup);

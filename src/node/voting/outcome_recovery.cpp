@@ -128,9 +128,22 @@ void OutcomeRecovery::recover_match(const PublishedRecord& record,
     }
     // A report stops its voter, so none is requested unless all can be given.
     if (probe.is_stalled() && probe.has_all_entries()) {
-      collect_reports(probe, callback);
+      search_later_record(probe, callback);
     } else {
       callback(probe);
+    }
+  });
+}
+
+// The voters' disks may all have an old record, after a crash or a restore from a backup. A report
+// would keep them from storing the later one, which the end of the match requires (rule O2).
+void OutcomeRecovery::search_later_record(const QuorumProbe& probe,
+                                          const Callback<const QuorumProbe&>& callback) {
+  locator_.find_later_record(probe.record, [this, probe, callback](const PublishedRecord& newest) {
+    if (newest.supersedes(probe.record)) {
+      recover_match(newest, callback);
+    } else {
+      collect_reports(probe, callback);
     }
   });
 }
@@ -163,22 +176,15 @@ void OutcomeRecovery::collect_reports(const QuorumProbe& probe,
       });
 }
 
-// A disk that was restored from a backup reports an old record, so other copies are searched first.
 void OutcomeRecovery::abort_match(const PublishedRecord& record,
                                   const Callback<const QuorumProbe&>& callback) {
-  locator_.find_later_record(record, [this, record, callback](const PublishedRecord& newest) {
-    if (newest.supersedes(record)) {
-      recover_match(newest, callback);
-      return;
-    }
-    const PublishedRecord aborted = make_aborted_record(record, context_.io.get_wall_time());
-    const FindMatchResponse local =
-        registry_.find_match({record.match_id, record.config.incarnation});
-    if (!local || !local->is_final()) {
-      report_event(NodeEventKind::kMatchAborted, aborted, aborted.config.end_reason);
-    }
-    recover_match(aborted, callback);
-  });
+  const PublishedRecord aborted = make_aborted_record(record, context_.io.get_wall_time());
+  const FindMatchResponse local =
+      registry_.find_match({record.match_id, record.config.incarnation});
+  if (!local || !local->is_final()) {
+    report_event(NodeEventKind::kMatchAborted, aborted, aborted.config.end_reason);
+  }
+  recover_match(aborted, callback);
 }
 
 // The store has not heard of the match, and this node reaches no quorum. Other machines, in other

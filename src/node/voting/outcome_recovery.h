@@ -23,8 +23,9 @@ class OutcomeRecovery {
   void probe_local_matches();
   void scan_stale_rows(const std::string& after_match_id, bool includes_unresolved);
   void check_stale_row(const StoredMatch& row, const Callback<std::monostate>& finish);
-  // These three call `callback` once, with the last probe. It has the outcome if there is one.
+  // These four call `callback` once, with the last probe. It has the outcome if there is one.
   void recover_match(const PublishedRecord& record, const Callback<const QuorumProbe&>& callback);
+  void search_later_record(const QuorumProbe& probe, const Callback<const QuorumProbe&>& callback);
   void collect_reports(const QuorumProbe& probe, const Callback<const QuorumProbe&>& callback);
   void abort_match(const PublishedRecord& record, const Callback<const QuorumProbe&>& callback);
   void confirm_stall(const PublishedRecord& record);

@@ -21,8 +21,4 @@ struct PublishedRecord {
   bool operator==(const PublishedRecord&) const = default;
 };
 
-// The content of a VoterEntryRecord. The second returns kDataLoss for a malformed or empty entry.
-[[nodiscard]] Bytes encode_voter_entry(const PublishedRecord& record);
-Result<PublishedRecord> decode_voter_entry(ByteSpan entry);
-
 }  // namespace tickwire

@@ -71,13 +71,14 @@ void probe_voter(ServiceContext& context, const PublishedRecord& record, const V
 }
 
 // A node releases its voter once the store has the outcome, which a restore of the store can undo.
-// The node's outbox keeps the final record for the retention time.
+// The node's outbox keeps the final record for the retention time. And no voter has the outcome of
+// a recovery, which the node of a stopped voter may have published during an outage of the store.
 void find_retained_outcome(ServiceContext& context, const std::shared_ptr<QuorumProbe>& probe,
                            const Callback<const QuorumProbe&>& callback) {
   std::vector<WorkerEndpoint> targets;
   for (const ProbedVoter& voter : probe->voters) {
     if (const NodeRecord* const node = context.nodes->find_node(voter.endpoint.worker.node);
-        node != nullptr && voter.description.state == VoterState::kUnknown) {
+        node != nullptr && !is_live(voter)) {
       targets.push_back(resolve_control_plane(context, *node));
     }
   }

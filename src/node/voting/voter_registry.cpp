@@ -35,10 +35,7 @@ void VoterRegistry::release_match(Incarnation incarnation) {
 
 void VoterRegistry::add_record(const PublishedRecord& record) {
   update_match({.record = record});
-  // The record of outcome recovery was not decided by a ballot, so no voter may pass it on as such.
-  if (record.config.abort_cause != AbortCause::kQuorumLost) {
-    context_.messages.broadcast_to_workers(AdoptRecord{{record.config, record.revision}});
-  }
+  context_.messages.broadcast_to_workers(AdoptRecord{{record.config, record.revision}});
 }
 
 FindMatchResponse VoterRegistry::find_match(const FindMatchRequest& request) const {
@@ -72,6 +69,13 @@ void VoterRegistry::update_match(const VoterUpdate& update) {
   const bool is_newer = update.record.supersedes(match.record);
   if (is_newer) {
     match.record = update.record;
+  }
+  match.has_restored_voter |= update.is_restored;
+  // The replicas that a restored voter knows may all be gone, and its node then has later voters.
+  if (match.has_restored_voter && update.voter_id != 0 &&
+      match.record.config.abort_cause != AbortCause::kQuorumLost &&
+      (is_newer || match.record.supersedes(update.record))) {
+    context_.messages.send_to_worker(0, AdoptRecord{{match.record.config, match.record.revision}});
   }
   if (update.sees_progress) {
     match.voters_with_progress.insert(update.voter_id);

@@ -41,9 +41,7 @@ VoterTable::VoterTable(WorkerContext& context) : context_(context) {
       [this](const ReleaseVoters& release) { release_voters(release.incarnation); });
   context_.messages.subscribe<AdoptRecord>([this](const AdoptRecord& message) {
     for (const VoterId id : list_voter_ids(message.record.config.incarnation)) {
-      if (const std::shared_ptr<Voter>& voter = entries_.at(id).voter) {
-        voter->adopt_published_record(message.record, context_.get_now());
-      }
+      adopt_record(id, message.record);
     }
   });
   context_.scheduler.run_after({}, [this] {
@@ -54,6 +52,20 @@ VoterTable::VoterTable(WorkerContext& context) : context_(context) {
   });
 }
 
+// The record of outcome recovery was not decided by a ballot, so no voter may pass it on as such.
+// It replaces the record of a stopped entry, so that it outlives a restart while the store is down.
+void VoterTable::adopt_record(VoterId id, const MatchRecord& record) {
+  Entry& entry = entries_.at(id);
+  if (record.config.abort_cause != AbortCause::kQuorumLost) {
+    if (entry.voter) {
+      entry.voter->adopt_published_record(record, context_.get_now());
+    }
+  } else if (entry.stored.is_stopped && !entry.stored.record.is_final()) {
+    entry.stored.record = {entry.published.match_id, record.revision, record.config};
+    write_entry(id, entry);
+  }
+}
+
 void VoterTable::write_id_range(const VoterIdRange& range) {
   const Bytes entry =
       range.restart_count <= kMaxIdRangeRestartCount ? encode_voter_id_range(range) : Bytes();
@@ -61,8 +73,6 @@ void VoterTable::write_id_range(const VoterIdRange& range) {
                                  /*is_urgent=*/true);
 }
 
-// The earlier run may not have synced what this one has read. So each entry is written again, and
-// an `ended` record is published only once that write is durable.
 void VoterTable::recover_entries() {
   const auto recovered_entries = std::exchange(context_.options.recovered_voter_entries, {});
   for (const auto& [id, bytes] : recovered_entries) {
@@ -72,43 +82,39 @@ void VoterTable::recover_entries() {
       }
       ++range->restart_count;
       write_id_range(earlier_id_ranges_.emplace_back(*range));
-    } else if (const Result<PublishedRecord> record = decode_voter_entry(bytes); record.is_ok()) {
-      Entry& entry = add_entry(record->match_id, record->config.incarnation, id);
-      entry.announcement_end_time = context_.get_now() + kDismissalTimeout;
-      write_entry(id, *record);
-      if (record->config.phase != MatchPhase::kEnded) {
-        publish_entry(id, entry, &*record);
-      }
+    } else if (const Result<VoterEntry> stored = decode_voter_entry(bytes); stored.is_ok()) {
+      restore_entry(id, *stored);
     }
   }
   context_.messages.send_to_control_plane(
       VotersLoaded{to_peer(context_.options.endpoint), earlier_id_ranges_});
 }
 
+// The earlier run may not have synced what this one has read. So the entry is written again, and an
+// `ended` record is published only once that write is durable.
+void VoterTable::restore_entry(VoterId id, const VoterEntry& stored) {
+  const PublishedRecord& record = stored.record;
+  Entry& entry = add_entry(record.match_id, record.config.incarnation, id);
+  entry.stored = stored;
+  write_entry(id, entry);
+  if (!stored.is_stopped && !record.is_final()) {
+    VoterHost& host = *this;
+    entry.voter = std::make_shared<Voter>(record.match_id, record.config.incarnation, id, host,
+                                          context_.get_now());
+    entry.voter->restore({record.config, record.revision}, stored.listed_revisions);
+  }
+  if (record.config.phase != MatchPhase::kEnded) {
+    publish_entry(id, entry, &record);
+  }
+}
+
 // Rule O7. The entry is not written, so that the voter's disk never proves a link.
 void VoterTable::recover_unwritten_entry(VoterId id, const PublishedRecord& record) {
   if (!entries_.contains(id) && record.config.find_voter(id) != nullptr &&
       is_unused_id(earlier_id_ranges_, id)) {
-    publish_entry(id, add_entry(record.match_id, record.config.incarnation, id), &record);
-  }
-}
-
-// Rule O2: the voter may have stopped before it could tell anyone that `record` is on its disk.
-void VoterTable::announce_recovered_link(VoterId id, const PublishedRecord& record) {
-  const MatchConfig& config = record.config;
-  const auto first = config.first_revisions.find(id);
-  if (config.is_final() || first == config.first_revisions.end() ||
-      first->second > config.linked_revision) {
-    return;
-  }
-  for (const VoterEndpoint& voter : config.list_voters()) {
-    if (voter.id != id) {
-      send_voter_message(voter.worker, {.incarnation = config.incarnation,
-                                        .receiver = voter.id,
-                                        .config = std::nullopt,
-                                        .body = RecordNotice{},
-                                        .linked_revision = record.revision});
-    }
+    Entry& entry = add_entry(record.match_id, record.config.incarnation, id);
+    entry.stored.is_stopped = true;
+    publish_entry(id, entry, &record);
   }
 }
 
@@ -118,7 +124,8 @@ std::shared_ptr<Voter> VoterTable::create_voter(const std::string& match_id,
   VoterHost& host = *this;
   entry.voter = std::make_shared<Voter>(match_id, incarnation, id, host, context_.get_now());
   // A record can list the voter before the voter learns of it.
-  write_entry(id, entry.published);
+  entry.stored.record = entry.published;
+  write_entry(id, entry);
   return entry.voter;
 }
 
@@ -170,17 +177,19 @@ void VoterTable::send_voter_message(const WorkerEndpoint& destination,
 }
 
 void VoterTable::store_record(const Voter& voter) {
-  write_entry(voter.get_id(),
-              {voter.get_match_id(), voter.get_record().revision, voter.get_record().config});
-  publish_entry(voter.get_id(), entries_.at(voter.get_id()));
+  Entry& entry = entries_.at(voter.get_id());
+  entry.stored = {{voter.get_match_id(), voter.get_record().revision, voter.get_record().config},
+                  voter.get_listed_revisions()};
+  write_entry(voter.get_id(), entry);
+  publish_entry(voter.get_id(), entry);
 }
 
-void VoterTable::write_entry(VoterId id, PublishedRecord record) {
-  const Bytes entry = encode_voter_entry(record);
+void VoterTable::write_entry(VoterId id, Entry& entry) {
+  const Bytes bytes = encode_voter_entry(entry.stored);
   const std::uint64_t number = context_.append_journal_record(
-      serialize(JournalRecord{id, VoterEntryRecord{entry}}), /*is_urgent=*/true);
-  ++entries_.at(id).undurable_write_count;
-  pending_writes_.push_back({number, id, std::move(record)});
+      serialize(JournalRecord{id, VoterEntryRecord{bytes}}), /*is_urgent=*/true);
+  ++entry.undurable_write_count;
+  pending_writes_.push_back({number, id, entry.stored.record});
 }
 
 void VoterTable::handle_journal_progress() {
@@ -196,9 +205,6 @@ void VoterTable::handle_journal_progress() {
       entry.voter->set_durable_revision(write.record.revision, context_.get_now());
     }
     publish_entry(write.voter_id, entry, &write.record);
-    if (context_.get_now() < entry.announcement_end_time) {
-      announce_recovered_link(write.voter_id, write.record);
-    }
     if (--entry.undurable_write_count == 0) {
       for (const auto& respond : std::exchange(entry.report_callbacks, {})) {
         respond(entry.published);
@@ -222,7 +228,7 @@ void VoterTable::publish_entry(VoterId id, Entry& entry,
   if (entry.published.revision > 0 && !entry.is_released) {
     entry.deletion_time = kNever;
   }
-  entry.sees_progress = voter != nullptr && voter->is_listed() && !voter->is_stopped() &&
+  entry.sees_progress = voter != nullptr && voter->is_listed() && voter->can_vote() &&
                         voter->get_status(context_.get_now()).release_age < kProgressTimeout;
   if (previous_state != std::pair(entry.published.revision, entry.sees_progress)) {
     send_update(id, entry, /*is_deleted=*/false);
@@ -231,8 +237,9 @@ void VoterTable::publish_entry(VoterId id, Entry& entry,
 
 void VoterTable::send_update(VoterId id, const Entry& entry, bool is_deleted) {
   if (!entry.is_released) {
-    context_.messages.send_to_control_plane(VoterUpdate{
-        id, to_peer(context_.options.endpoint), entry.published, entry.sees_progress, is_deleted});
+    context_.messages.send_to_control_plane(
+        VoterUpdate{id, to_peer(context_.options.endpoint), entry.published, entry.sees_progress,
+                    is_deleted, entry.voter && entry.voter->is_restored()});
   }
 }
 
@@ -242,11 +249,13 @@ VoterDescription VoterTable::describe_voter(const DescribeVoterRequest& request)
     return {};
   }
   const Entry& entry = entries_.at(request.voter_id);
-  if (!entry.voter || entry.voter->is_stopped()) {
+  if (entry.voter) {
+    entry.voter->adopt_published_record({request.record.config, request.record.revision},
+                                        context_.get_now());
+  }
+  if (!entry.voter || !entry.voter->can_vote()) {
     return {.state = VoterState::kStopped, .record = entry.published};
   }
-  entry.voter->adopt_published_record({request.record.config, request.record.revision},
-                                      context_.get_now());
   const VoterStatus status = entry.voter->get_status(context_.get_now());
   return {.state = VoterState::kLive,
           .record = entry.published,
@@ -263,6 +272,9 @@ void VoterTable::report_voter(VoterId id, const Callback<ReportVoterRequest::Res
   Entry& entry = entries_.at(id);
   if (entry.voter) {
     entry.voter->stop(context_.get_now());
+  }
+  if (!entry.stored.record.is_final() && !std::exchange(entry.stored.is_stopped, true)) {
+    write_entry(id, entry);
   }
   if (entry.undurable_write_count == 0) {
     respond(entry.published);
@@ -300,6 +312,9 @@ bool VoterTable::is_needed(const Entry& entry) const {
   if (entry.voter.use_count() != 1) {
     return entry.voter != nullptr;  // Its replica holds the other reference.
   }
+  if (entry.voter->is_restored() && (is_draining_ || entry.published.is_final())) {
+    return false;
+  }
   Duration idle_timeout = kIdleTimeout;
   if (is_draining_) {
     idle_timeout = entry.is_released || entry.published.is_final() ? kDrainingFinalIdleTimeout
@@ -320,12 +335,9 @@ void VoterTable::sweep_entries() {
       entry.voter->stop(context_.get_now());
     } else {
       entry.voter->set_draining(!accepts_witnesses());
-      entry.voter->announce_link_if_removed();
+      entry.voter->announce_link(context_.get_now());
     }
     publish_entry(id, entry);
-    if (context_.get_now() < entry.announcement_end_time && entry.undurable_write_count == 0) {
-      announce_recovered_link(id, entry.published);
-    }
     if (is_expired && entry.voter.use_count() <= 1 && entry.report_callbacks.empty()) {
       send_update(id, entry, /*is_deleted=*/true);
       if (std::exchange(written_id_count_, id_range_.used_count) != id_range_.used_count) {
@@ -350,8 +362,8 @@ bool VoterTable::is_drained() const {
 std::size_t VoterTable::count_witnesses() const {
   return static_cast<std::size_t>(std::ranges::count_if(entries_, [](const auto& item) {
     const auto& [id, entry] = item;
-    return entry.voter && entry.voter->is_listed() && !entry.published.is_final() &&
-           !entry.published.config.has_member(id);
+    return entry.voter && entry.voter->is_listed() && entry.voter->can_vote() &&
+           !entry.published.is_final() && !entry.published.config.has_member(id);
   }));
 }
 

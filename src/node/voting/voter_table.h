@@ -5,6 +5,7 @@
 #include <set>
 
 #include "node/services/worker_context.h"
+#include "node/voting/voter_entry.h"
 #include "node/voting/voter_id_range.h"
 #include "node/voting/voting_messages.h"
 #include "replication/consensus/voter.h"
@@ -40,14 +41,14 @@ class VoterTable final : private VoterHost {
 
  private:
   struct Entry {
-    std::shared_ptr<Voter> voter{};  // Null once it is dismissed, and after a restart.
+    std::shared_ptr<Voter> voter{};  // Null once it is dismissed or stopped.
+    VoterEntry stored{};             // As last written.
     PublishedRecord published{};
     std::size_t undurable_write_count = 0;
     std::vector<Callback<ReportVoterRequest::Response>> report_callbacks{};
     bool sees_progress = false;  // As the control plane knows.
     bool is_released = false;
     TimePoint deletion_time = kNever;
-    TimePoint announcement_end_time = TimePoint::min();  // See announce_recovered_link.
   };
   struct PendingWrite {
     std::uint64_t record_number = 0;
@@ -58,12 +59,13 @@ class VoterTable final : private VoterHost {
   void send_voter_message(const WorkerEndpoint& destination, const VoterMessage& message) override;
   void store_record(const Voter& voter) override;
 
+  void adopt_record(VoterId id, const MatchRecord& record);
   void write_id_range(const VoterIdRange& range);
   void recover_entries();
   void recover_unwritten_entry(VoterId id, const PublishedRecord& record);
-  void announce_recovered_link(VoterId id, const PublishedRecord& record);
+  void restore_entry(VoterId id, const VoterEntry& stored);
   Entry& add_entry(const std::string& match_id, Incarnation incarnation, VoterId id);
-  void write_entry(VoterId id, PublishedRecord record);
+  void write_entry(VoterId id, Entry& entry);
   // Tells the control plane of any change. `publishable_record` may be null.
   void publish_entry(VoterId id, Entry& entry, const PublishedRecord* publishable_record = nullptr);
   void send_update(VoterId id, const Entry& entry, bool is_deleted);

@@ -24,7 +24,7 @@ struct CreateWitnessRequest {
 
 enum class VoterState : std::uint8_t {
   kUnknown,  // The worker has no entry of the voter.
-  kStopped,  // Permanently. The worker has its entry.
+  kStopped,  // It never votes again. The worker has its entry.
   kLive,
 };
 
@@ -37,8 +37,8 @@ struct VoterDescription {
   TICKWIRE_FIELDS(state, record, has_replica, may_have_later_record, has_recent_release)
 };
 
-// To a worker. A live voter first adopts `record`, and one that rule O7 covers gets it as its
-// entry.
+// To a worker. A live or restored voter first adopts `record`, and one that rule O7 covers gets it
+// as its entry.
 struct DescribeVoterRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kDescribeVoter;
   using Response = VoterDescription;
@@ -97,6 +97,7 @@ struct VoterUpdate {
   PublishedRecord record;
   bool sees_progress = false;  // It is listed, and has seen a release within kProgressTimeout.
   bool is_deleted = false;
+  bool is_restored = false;  // See Voter::restore.
 };
 
 // From worker 0 to its control plane, after the updates for the voters of earlier runs.

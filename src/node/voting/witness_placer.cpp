@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <set>
 
 namespace tickwire {
 namespace {
@@ -20,13 +19,21 @@ std::uint64_t hash_names(std::string_view match_id, std::string_view name) {
                               XXH3_64bits(match_id.data(), match_id.size()));
 }
 
+// A higher rank is preferred. The last element is the node's index in `nodes`.
+using Rank = std::tuple<std::uint64_t, std::uint64_t, std::size_t>;
+
+Rank compute_rank(const NodeList& nodes, std::size_t index, std::string_view match_id) {
+  const NodeRecord& node = *nodes.get_nodes()[index];
+  return {hash_names(match_id, node.get_machine()), hash_names(match_id, node.get_name()), index};
+}
+
 }  // namespace
 
 NodeList::Nodes rank_nodes(const NodeList& nodes, std::string_view match_id) {
-  std::vector<std::tuple<std::uint64_t, std::uint64_t, std::size_t>> ranks;
-  for (const auto& node : nodes.get_nodes()) {
-    ranks.emplace_back(hash_names(match_id, node->get_machine()),
-                       hash_names(match_id, node->get_name()), ranks.size());
+  std::vector<Rank> ranks;
+  ranks.reserve(nodes.get_nodes().size());
+  for (std::size_t index = 0; index < nodes.get_nodes().size(); ++index) {
+    ranks.push_back(compute_rank(nodes, index, match_id));
   }
   std::ranges::sort(ranks, std::greater());
   NodeList::Nodes ranked_nodes;
@@ -36,36 +43,30 @@ NodeList::Nodes rank_nodes(const NodeList& nodes, std::string_view match_id) {
   return ranked_nodes;
 }
 
-ZoneSizes count_machines_by_zone(const NodeList& nodes) {
-  ZoneSizes sizes;
-  std::set<std::string_view> machines;
-  for (const auto& node : nodes.get_nodes()) {
-    if (node->state != MembershipState::kDraining && machines.insert(node->get_machine()).second) {
-      ++sizes[node->get_zone()];
-    }
-  }
-  return sizes;
-}
-
 void WitnessPlacer::find_witness(const std::string& match_id, const WitnessRequest& request,
                                  Callback<const Result<VoterEndpoint>&> callback) {
   const TimePoint now = context_.get_now();
   std::erase_if(failure_times_,
                 [&](const auto& failure) { return now - failure.second > kDemotionDuration; });
-  NodeList::Nodes nodes = rank_nodes(*context_.nodes, match_id);
-  std::erase_if(nodes, [&](const auto& node) {
-    const auto failure = failure_times_.find(node->get_name());
-    return node->state == MembershipState::kDraining ||
-           (failure != failure_times_.end() && now - failure->second < kExclusionDuration) ||
-           std::ranges::count(request.excluded_machines, node->get_machine()) > 0 ||
-           std::ranges::count(request.excluded_zones, node->get_zone()) > 0;
-  });
-  std::ranges::stable_partition(nodes, [&](const auto& node) {
-    return node->is_active() && !failure_times_.contains(node->get_name());
-  });
-  nodes.resize(std::min(nodes.size(), kMaxCandidateCount));
+  const NodeList::Nodes& nodes = context_.nodes->get_nodes();
+  std::vector<std::pair<bool, Rank>> ranks;  // The flag is false for a demoted node.
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const NodeRecord& node = *nodes[index];
+    const auto failure = failure_times_.find(node.get_name());
+    const bool has_failed = failure != failure_times_.end();
+    if (node.state != MembershipState::kDraining &&
+        (!has_failed || now - failure->second >= kExclusionDuration) &&
+        std::ranges::count(request.excluded_machines, node.get_machine()) == 0 &&
+        std::ranges::count(request.excluded_zones, node.get_zone()) == 0) {
+      ranks.emplace_back(node.is_active() && !has_failed,
+                         compute_rank(*context_.nodes, index, match_id));
+    }
+  }
+  const auto best_ranks = std::span(ranks).first(std::min(ranks.size(), kMaxCandidateCount));
+  std::ranges::partial_sort(ranks, ranks.begin() + std::ssize(best_ranks), std::greater());
   std::vector<WorkerEndpoint> candidates;
-  for (const auto& node : nodes) {
+  for (const auto& [is_preferred, rank] : best_ranks) {
+    const auto& node = nodes[std::get<2>(rank)];
     candidates.push_back(node->workers[hash_names(match_id, {}) % node->workers.size()].endpoint);
   }
   create_witness({match_id, request.record}, std::move(candidates), std::move(callback));
@@ -95,14 +96,6 @@ void WitnessPlacer::create_witness(const CreateWitnessRequest& request,
                         create_witness(request, candidates, callback);
                       }
                     });
-}
-
-const ZoneSizes& WitnessPlacer::get_zone_sizes() {
-  if (counted_nodes_ != context_.nodes) {
-    counted_nodes_ = context_.nodes;
-    zone_sizes_ = count_machines_by_zone(*counted_nodes_);
-  }
-  return zone_sizes_;
 }
 
 }  // namespace tickwire

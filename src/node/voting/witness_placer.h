@@ -10,8 +10,6 @@ namespace tickwire {
 
 // Returns all of `nodes`, by descending hash of `match_id` and their machine.
 [[nodiscard]] NodeList::Nodes rank_nodes(const NodeList& nodes, std::string_view match_id);
-// Counts the machines that have a node which is not draining.
-[[nodiscard]] ZoneSizes count_machines_by_zone(const NodeList& nodes);
 
 // One per worker. Implements the functions of ReplicaHost that have the same names.
 class WitnessPlacer {
@@ -20,7 +18,7 @@ class WitnessPlacer {
 
   void find_witness(const std::string& match_id, const WitnessRequest& request,
                     Callback<const Result<VoterEndpoint>&> callback);
-  const ZoneSizes& get_zone_sizes();
+  [[nodiscard]] const ZoneSizes& get_zone_sizes() const { return context_.nodes->get_zone_sizes(); }
 
  private:
   // Tries `candidates` in order.
@@ -29,8 +27,6 @@ class WitnessPlacer {
 
   ServiceContext& context_;
   std::map<std::string, TimePoint> failure_times_;  // By node.
-  std::shared_ptr<const NodeList> counted_nodes_;
-  ZoneSizes zone_sizes_;  // Of `counted_nodes_`.
 };
 
 }  // namespace tickwire

@@ -2,14 +2,16 @@
 
 #include <algorithm>
 
+#include "node/worker/successor_assignment.h"
+
 namespace tickwire {
 namespace {
 
 // The minimum time from a decrease of the rate to the next increase, in which the costs at the
 // lower rate are measured.
 constexpr Duration kRaiseDelay = 500ms;
-// The one-time work of a match, for its record, its seeds and its first code tables, and that of a
-// join, for its token, its handshake and its first snapshots.
+// The one-time work of a match, for its record, its initial checkpoints and its first code tables,
+// and that of a join, for its token, its handshake and its first snapshots.
 constexpr Duration kCreationCost = 10ms;
 constexpr Duration kJoinCost = 1500us;
 // A creation is delayed while the pending one-time work of earlier ones exceeds kMaxCreationBurst.
@@ -58,14 +60,15 @@ void CapacityController::update() {
   input_.recent_costs = costs_.get_recent_costs();
   input_.steady_costs = costs_.get_steady_costs();
   input_.flood_load = costs_.get_flood_load();
+  input_.tick_backlog = backlog_meter_.finish_interval();
   context_.peer_delay.update(now);
   update_demand();
   balancer_.update();
-  const StandbyRank rank =
-      StandbyRank::of_load(plan_.admitted_load, context_.peer_delay.was_slow_recently(now));
+  const StandbyRank rank = get_rank();
   for (const auto& match : matches_) {
     match->set_rank(rank);
   }
+  assign_successors(matches_, input_.recent_costs, now);
   directory_.set_load_level(get_load_level());
 }
 
@@ -99,6 +102,7 @@ void CapacityController::update_demand() {
 void CapacityController::prepare_tick(TimePoint scheduled_time, int tick_rate) {
   const TimePoint now = context_.get_now();
   const Duration period = get_tick_offset(1, tick_rate);
+  backlog_meter_.record_tick(now - scheduled_time);
   const bool is_late = plan_.is_highly_loaded && now - scheduled_time > period / 4;
   backlog_start_time_ = is_late ? std::min(backlog_start_time_, now) : kNever;
   context_.has_tick_backlog = backlog_start_time_ <= now - period;
@@ -117,9 +121,10 @@ void CapacityController::update_plan() {
   input_.max_rate_limit =
       now < earliest_raise_time_ ? plan_.load_rate_limit : kMaxSnapshotRateLimit;
   const CapacityPlan previous = std::exchange(plan_, plan_capacity(input_));
-  if (plan_.load_rate_limit < previous.load_rate_limit) {
+  if (plan_.load_rate_limit < previous.load_rate_limit || plan_.is_behind) {
     earliest_raise_time_ = now + kRaiseDelay;
   }
+  context_.max_encode_interval = plan_.max_encode_interval;
   context_.commit_pacer.set_highly_loaded(plan_.is_highly_loaded);
   gateway_.set_highly_loaded(plan_.coalesces_events);
   gateway_.set_congested(input_.is_congested);
@@ -299,11 +304,14 @@ void CapacityController::hold_minimum_rate() {
   update_plan();
 }
 
+StandbyRank CapacityController::make_rank(double load) const {
+  return StandbyRank::of_load(load, context_.peer_delay.was_slow_recently(context_.get_now()),
+                              plan_.is_behind);
+}
+
 StandbyRank CapacityController::get_takeover_rank() const {
-  return StandbyRank::of_load(
-      input_.recent_costs.project_load(sum_demand(matches_, SeatCounting::kAdmitted),
-                                       kMaxSnapshotRateLimit),
-      context_.peer_delay.was_slow_recently(context_.get_now()));
+  return make_rank(input_.recent_costs.project_load(sum_demand(matches_, SeatCounting::kAdmitted),
+                                                    kMaxSnapshotRateLimit));
 }
 
 bool CapacityController::is_idle() const {

@@ -1,6 +1,7 @@
 // Gathers the inputs of the capacity policy on one worker, and carries out its plan.
 #pragma once
 
+#include "node/capacity/backlog_meter.h"
 #include "node/placement/placement_calls.h"
 #include "node/worker/load_balancer.h"
 #include "node/worker/peer_prober.h"
@@ -21,6 +22,8 @@ class CapacityController {
   void set_accepting(bool is_accepting);
   // Call before each tick. Reacts to late ticks and network queues sooner than `update` would.
   void prepare_tick(TimePoint scheduled_time, int tick_rate);
+  // Call when no task is due.
+  void record_idle_time() { backlog_meter_.record_idle_time(); }
 
   // Returns the load that `replica` would add at the full rate.
   [[nodiscard]] double project_load(const ReplicaDescription& replica) const;
@@ -34,6 +37,7 @@ class CapacityController {
   // that.
   TimePoint schedule_creation(const MatchSpec& spec);
 
+  [[nodiscard]] StandbyRank get_rank() const { return make_rank(plan_.admitted_load); }
   // Unlike the rank of the last update, this includes the takeovers that have just been claimed.
   [[nodiscard]] StandbyRank get_takeover_rank() const;
   [[nodiscard]] const CapacityPlan& get_plan() const { return plan_; }
@@ -55,6 +59,7 @@ class CapacityController {
   void discard_costs_of_other_settings(const MatchSpec& spec);
   void discard_expired_costs(double peer_snapshot_cost);
   void hold_minimum_rate();
+  [[nodiscard]] StandbyRank make_rank(double load) const;
   [[nodiscard]] LoadLevel get_load_level() const;
   void update_plan();
   void report_rate_change();
@@ -64,6 +69,7 @@ class CapacityController {
   DirectoryClient& directory_;
   ClientGateway& gateway_;
   CostModel costs_;
+  BacklogMeter backlog_meter_;
   CapacityInput input_;
   CapacityPlan plan_;
   PeerProber prober_;

@@ -9,7 +9,6 @@ namespace {
 // Delays an offer, so that the other workers have measured their own load if it has risen
 // everywhere, as after a failure.
 constexpr Duration kHighLoadDelay = 300ms;
-constexpr Duration kOfferTimeout = 200ms;
 constexpr Duration kHandoverTimeout = 3s;
 // After a handover, a worker measures its costs for this long before it takes another primary. One
 // that has declined is asked again after about as long.
@@ -49,12 +48,9 @@ bool exceeds_step_budget(HostedMatch& match, const HostedMatches& matches) {
          });
 }
 
-// Returns the load of `match` as a primary, minus its load as a standby.
 double get_moved_load(const HostedMatch& match, const UnitCosts& costs, bool is_at_min_rate) {
-  Demand demand;
-  demand.add_primary(match.get_spec().tick_rate, count_seats(match, SeatCounting::kOccupied));
-  demand.standby_ticks = -demand.primary_ticks;
-  return costs.project_load(demand, is_at_min_rate ? kMinSnapshotRate : kMaxSnapshotRateLimit);
+  return costs.project_load(get_promotion_demand(match, SeatCounting::kOccupied),
+                            is_at_min_rate ? kMinSnapshotRate : kMaxSnapshotRateLimit);
 }
 
 }  // namespace
@@ -68,7 +64,7 @@ LoadBalancer::LoadBalancer(WorkerContext& context, const HostedMatches& matches,
         if (is_accepted) {
           earliest_accept_time_ = context_.get_now() + kMeasurementTime;
           transfer_ = {offer.standby_id, ReplicaRole::kStandby,
-                       context_.get_now() + kOfferTimeout + kHandoverTimeout};
+                       context_.get_now() + kPeerCallTimeout + kHandoverTimeout};
           if (is_sender_cpu_suspected(offer)) {
             trial_replica_ids_.insert(offer.standby_id);
             trial_end_time_ = context_.get_now() + kAcceptCooldown;
@@ -86,11 +82,12 @@ void LoadBalancer::update() {
     full_demand_ = sum_demand(matches_, SeatCounting::kAdmitted);
   }
   const std::optional<HandoverReason> reason = plan_.handover_reason;
-  if (std::exchange(reason_, reason) != reason) {
+  if (!std::exchange(reason_, reason)) {
     reason_start_time_ = now;
   }
   if (reason == HandoverReason::kOverload) {
     trial_end_time_ = now + kAcceptCooldown;
+    earliest_accept_time_ = std::max(earliest_accept_time_, now + kMeasurementTime);
   } else if (now >= trial_end_time_) {
     trial_replica_ids_.clear();
   }
@@ -100,6 +97,30 @@ void LoadBalancer::update() {
                         now - reason_start_time_ >= kHighLoadDelay)) {
     if (const auto candidate = select_candidate(reason == HandoverReason::kOverload)) {
       send_offer(*reason, *candidate);
+    } else if (reason != HandoverReason::kSlowMachine && now >= search_time_) {
+      search_lighter_worker();
+    }
+  }
+}
+
+// A handover reaches only the standbys' workers. A machine that has stalled has lost its standbys
+// too, and would stay idle until new matches arrive. The new standby's worker must have room for
+// two such matches, because other workers may have chosen it too.
+void LoadBalancer::search_lighter_worker() {
+  search_time_ = context_.get_now() + context_.draw_delay(kMeasurementTime);
+  if (std::ranges::count_if(matches_, is_occupied_primary) < 2) {
+    return;
+  }
+  for (std::size_t count = 0; count < matches_.size(); ++count) {
+    const auto& match = matches_[++search_index_ % matches_.size()];
+    if (!is_occupied_primary(match)) {
+      continue;
+    }
+    const double moved_load =
+        get_moved_load(*match, costs_.get_steady_costs(), /*is_at_min_rate=*/false);
+    const double max_load = std::min(plan_.max_successor_load, kMaxLoad) - 2 * moved_load;
+    if (max_load > 0 && match->search_lighter_worker(max_load)) {
+      return;
     }
   }
 }
@@ -125,7 +146,7 @@ std::optional<LoadBalancer::Candidate> LoadBalancer::select_candidate(bool is_at
     for (const Successor& successor : match->get_replica().list_successors(context_.get_now())) {
       const double load = successor.rank.get_load() + moved_load;
       const std::tuple rank(has_own_cost, std::max(load, plan_.load - moved_load), load);
-      if ((is_at_min_rate || load <= plan_.max_successor_load) && !successor.rank.is_slow &&
+      if ((is_at_min_rate || load <= plan_.max_successor_load) && !successor.rank.is_degraded() &&
           !retry_times_.contains(successor.endpoint.worker.id) && (!best || rank < best_rank)) {
         best = {match->get_id(), successor.endpoint, get_moved_load(*match, costs, is_at_min_rate),
                 has_own_cost};
@@ -147,9 +168,9 @@ void LoadBalancer::send_offer(HandoverReason reason, const Candidate& candidate)
           candidate.has_own_cost || trial_replica_ids_.contains(candidate.primary_id),
       .is_only_match = std::ranges::count_if(matches_, is_occupied_primary) == 1};
   transfer_ = {candidate.primary_id, ReplicaRole::kPrimary,
-               context_.get_now() + kOfferTimeout + kHandoverTimeout};
+               context_.get_now() + kPeerCallTimeout + kHandoverTimeout};
   context_.rpc.call(
-      candidate.standby.worker, offer, {kOfferTimeout, /*is_idempotent=*/false},
+      candidate.standby.worker, offer, {kPeerCallTimeout, /*is_idempotent=*/false},
       [this, candidate, reason](const Result<bool>& is_accepted) {
         const TimePoint now = context_.get_now();
         HostedMatch* const match = find_replica(matches_, candidate.primary_id);
@@ -194,7 +215,8 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   return offer.is_at_min_rate
              ? (plan_.load_rate_limit > kMinSnapshotRate || has_failed_over_match) &&
                    load <= plan_.headroom.replacement_standby
-             : plan_.load_rate_limit == kMaxSnapshotRateLimit &&
+             : (plan_.load_rate_limit == kMaxSnapshotRateLimit ||
+                offer.max_successor_load > kMaxLoad) &&
                    plan_.admitted_load + load <= offer.max_successor_load;
 }
 

@@ -57,6 +57,7 @@ class LoadBalancer {
   };
 
   [[nodiscard]] std::optional<Candidate> select_candidate(bool is_at_min_rate) const;
+  void search_lighter_worker();
   void send_offer(HandoverReason reason, const Candidate& candidate);
   [[nodiscard]] bool can_accept_offer(const OfferPrimaryRequest& offer) const;
   [[nodiscard]] bool is_sender_cpu_suspected(const OfferPrimaryRequest& offer) const;
@@ -71,6 +72,8 @@ class LoadBalancer {
   std::optional<HandoverReason> reason_;  // At the last update.
   TimePoint reason_start_time_;
   Transfer transfer_;
+  TimePoint search_time_ = TimePoint::min();  // The earliest for `search_lighter_worker`.
+  std::size_t search_index_ = 0;              // Rotates through the matches.
   TimePoint earliest_accept_time_ = TimePoint::min();
   TimePoint last_full_time_ = TimePoint::min();  // When the plan last admitted no new work.
   Demand full_demand_;                           // At that time.

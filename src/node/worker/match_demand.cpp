@@ -93,6 +93,13 @@ std::size_t count_seats(const HostedMatch& match, SeatCounting seats) {
                             : match.count_replicated_sessions();
 }
 
+Demand get_promotion_demand(const HostedMatch& match, SeatCounting seats) {
+  Demand demand;
+  demand.add_primary(match.get_spec().tick_rate, count_seats(match, seats));
+  demand.standby_ticks = -demand.primary_ticks;
+  return demand;
+}
+
 Demand sum_demand(const HostedMatches& matches, SeatCounting seats) {
   Demand demand;
   for (const auto& match : matches) {

@@ -13,6 +13,8 @@ enum class SeatCounting : std::uint8_t {
 
 // Returns the sessions that `match` has, or would have, as primary.
 [[nodiscard]] std::size_t count_seats(const HostedMatch& match, SeatCounting seats);
+// Returns the demand of `match` as a primary, minus its demand as a standby.
+[[nodiscard]] Demand get_promotion_demand(const HostedMatch& match, SeatCounting seats);
 
 // A takeover counts as soon as it has been claimed.
 [[nodiscard]] Demand sum_demand(const HostedMatches& matches, SeatCounting seats);

@@ -128,7 +128,8 @@ LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
   }
   return {.is_eligible = is_eligible(replica),
           .has_capacity = !is_draining(policy_) && capacity_.has_capacity(replica),
-          .score = get_placement_score(replica)};
+          .score = get_placement_score(replica),
+          .rank = capacity_.get_rank()};
 }
 
 // Queues the request for a primary until the cost model is calibrated, or until `deadline`.
@@ -342,6 +343,7 @@ bool MatchTable::run_next_task() {
   }
   HostedMatch* const next = selector.get_next_owner();
   if (next == nullptr) {
+    capacity_.record_idle_time();
     return false;
   }
   if (next->get_next_task().kind == MatchTask::Kind::kTick) {
@@ -402,6 +404,12 @@ bool MatchTable::can_defer_client_input() const {
   return has_all_clients_ && std::ranges::all_of(matches_, [](const auto& match) {
            return match->get_replica().get_role() == ReplicaRole::kStandby;
          });
+}
+
+bool MatchTable::has_running_match() const {
+  return std::ranges::any_of(matches_, [](const auto& match) {
+    return match->is_active() && match->get_replica().get_revision() != 0;
+  });
 }
 
 bool MatchTable::is_tick_due(TimePoint now) const {

@@ -24,6 +24,7 @@ class MatchTable {
   bool run_next_task();
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool is_tick_due(TimePoint now) const;
+  [[nodiscard]] bool has_running_match() const;
   [[nodiscard]] bool can_defer_client_input() const;
   // Call at the start of every call into the worker: the time since the last task began is its
   // cost, which includes sending its output.

@@ -10,7 +10,6 @@ namespace {
 // Each wait is 0.5 to 1.5 times one of these, so that rounds meet every phase of a periodic stall.
 constexpr Duration kRoundInterval = 200ms;
 constexpr Duration kRoundIntervalWhenSuspected = 35ms;
-constexpr Duration kProbeTimeout = 150ms;
 constexpr std::size_t kMaxOtherPeerCount = 32;
 constexpr int kMeanSampleCount = 16;
 // For this long, an answer shows that its sender is running.
@@ -45,7 +44,11 @@ PeerProber::PeerProber(WorkerContext& context, const HostedMatches& matches, Cos
       round_time_(context.get_now()) {
   context_.rpc.serve<Probe>([this](const Probe&, const Callback<Probe::Response>& respond) {
     const std::optional<double> cost = costs_.find_measured_snapshot_cost(context_.get_now());
-    respond({reported_latency_, cost ? std::optional(from_seconds(*cost)) : std::nullopt});
+    // Frames show a new delay sooner than the next round of probes.
+    const Duration queue_delay = context_.peer_delay.get_queue_delay(context_.get_now());
+    respond({reported_latency_ ? std::optional(std::max(*reported_latency_, queue_delay))
+                               : std::nullopt,
+             cost ? std::optional(from_seconds(*cost)) : std::nullopt});
   });
 }
 
@@ -100,7 +103,7 @@ void PeerProber::start_round() {
   const auto round = std::make_shared<Round>(Round{round_time_, round_work_time_,
                                                    /*is_first=*/mean_latency_ == Duration()});
   for (const WorkerEndpoint& peer : select_peers()) {
-    context_.rpc.call(peer, Probe(), {kProbeTimeout},
+    context_.rpc.call(peer, Probe(), {kProbeCallTimeout},
                       [this, round, machine = peer.machine](const Result<ProbeResponse>& response) {
                         handle_response(*round, machine, response);
                       });
@@ -134,7 +137,7 @@ void PeerProber::handle_response(Round& round, const std::string& machine,
   if (is_answered) {
     record_sample(round);
   } else if (has_two_answering_peers()) {
-    context_.peer_delay.add_probe_timeout(kProbeTimeout, now);
+    context_.peer_delay.add_probe_timeout(kProbeCallTimeout, now);
   }
   if (!is_suspected_ && needs_frequent_rounds()) {
     schedule_round();
@@ -161,12 +164,12 @@ void PeerProber::record_match_work(Duration duration) {
 // matches. So a difference in load makes neither side look slow.
 void PeerProber::record_sample(const Round& round) {
   const Duration elapsed = context_.get_now() - round.start_time;
-  const Duration latency = std::min(elapsed, kProbeTimeout);
+  const Duration latency = std::min(elapsed, kProbeCallTimeout);
   mean_latency_ += (latency - mean_latency_) / (mean_latency_ > Duration() ? kMeanSampleCount : 1);
   reported_latency_ = has_two_answering_peers() ? std::optional(latency) : std::nullopt;
   if (peer_latency_ && has_two_answering_peers()) {
     context_.peer_delay.add_probe_sample(elapsed - (work_time_ - round.start_work_time),
-                                         std::clamp(*peer_latency_, Duration(), kProbeTimeout),
+                                         std::clamp(*peer_latency_, Duration(), kProbeCallTimeout),
                                          context_.get_now());
   }
 }

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "node/broadcast/broadcast_credential.h"
 #include "node/services/event_page.h"
 #include "node/services/token_issuer.h"
 
@@ -69,6 +70,16 @@ ControlResponse make_token_response(const IssueTokenRequest& request, const Repl
                                           context.client_schema_hash, replica.get_last_tick());
   return token.is_ok() ? ControlResponse{.body = *std::move(token)}
                        : ControlResponse{token.get_status()};
+}
+
+ControlResponse make_broadcast_response(const MatchSpec& spec, const Keyring& keyring) {
+  if (!spec.broadcast) {
+    return {make_error(StatusCode::kFailedPrecondition,
+                       R"(match "{}" was created without the setting "broadcast")", spec.match_id)};
+  }
+  return {.body = BroadcastPath{fmt::format(
+              "{}{}/", kBroadcastPathPrefix,
+              issue_broadcast_credential(keyring, {spec.match_id, spec.identity.incarnation}))}};
 }
 
 void read_events(const ReadEventsRequest& request, HostedMatch& match,
@@ -217,6 +228,9 @@ class RequestServer {
       serve_token(*token, match, respond);
     } else if (const auto* const abort = std::get_if<AbortMatchRequest>(&request)) {
       serve_abort(*abort, match, respond);
+    } else if (std::holds_alternative<IssueBroadcastPathRequest>(request)) {
+      respond({Outcome::kAnswered,
+               make_broadcast_response(match.get_spec(), *context_.options.keyring)});
     } else if (runner == nullptr) {
       respond(make_unanswered_response(&match, Outcome::kNotPrimary));
     } else if (command != nullptr) {

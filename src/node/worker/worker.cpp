@@ -21,6 +21,11 @@ class Worker::Implementation final : private PeerReceiver {
 
   // Runs `function` as one call from the driver at `now`.
   void run_call(TimePoint now, const auto& function) {
+    // A worker with running matches is called at least four times per failure timeout.
+    if (now - context.get_now() > context.options.failure_timeout * 2 / 5 &&
+        matches.has_running_match()) {
+      context.peer_delay.record_stall(now);
+    }
     context.scheduler.set_now(now);
     matches.finish_task_measurement();
     function();

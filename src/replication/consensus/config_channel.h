@@ -6,8 +6,8 @@
 
 namespace tickwire::replication {
 
-// The replica's revision can be behind its voter's: while it has no seed, and while an `ended`
-// record is not publishable.
+// The replica's revision can be behind its voter's: while it has no initial checkpoint, and while
+// an `ended` record is not publishable.
 class ConfigChannel {
  public:
   // Both references must outlive the channel.

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace tickwire {
+namespace {
+
+constexpr Duration kMaxAnnouncementInterval = 2s;
+
+}  // namespace
 
 Voter::Voter(std::string match_id, Incarnation incarnation, VoterId id, VoterHost& host,
              TimePoint now)
@@ -12,22 +17,32 @@ Voter::Voter(std::string match_id, Incarnation incarnation, VoterId id, VoterHos
       host_(host),
       release_time_(now),
       request_time_(now),
-      dismissal_time_(now + kDismissalTimeout) {}
+      dismissal_time_(now + kDismissalTimeout),
+      sync_time_(now),
+      announcement_time_(now) {}
+
+void Voter::restore(const MatchRecord& record, ListedRevisions listed_revisions) {
+  is_restored_ = true;
+  record_ = record;
+  listed_revisions_ = listed_revisions;
+  linked_revision_ = confirmed_link_ = record.config.linked_revision;
+}
 
 void Voter::handle_message(const WorkerEndpoint& sender, const VoterMessage& message,
                            TimePoint now) {
   if (message.incarnation != incarnation_ || message.receiver != id_) {
     return;
   }
-  if (is_stopped_) {
+  if (is_stopped_ || (is_restored_ && is_request(message.body))) {
     if (const std::optional<VoterMessage> reply = make_gone_reply(message)) {
       host_.send_voter_message(sender, *reply);
     }
     return;
   }
-  // Only a voter's own worker knows that it is gone.
+  // Only a voter's own worker knows that it is gone. A restored voter queries from another.
   if (const VoterEndpoint* const listed = record_.config.find_voter(message.sender);
-      listed != nullptr && listed->worker.id != sender.id) {
+      listed != nullptr && listed->worker.id != sender.id &&
+      !std::holds_alternative<VoterQuery>(message.body)) {
     return;
   }
   if (const auto* const status = std::get_if<VoterStatus>(&message.body);
@@ -38,6 +53,9 @@ void Voter::handle_message(const WorkerEndpoint& sender, const VoterMessage& mes
     store_if_newer(*message.config, message.revision, now);
   }
   raise_linked_revision(message.linked_revision);
+  if (record_.config.find_voter(message.sender) != nullptr) {
+    confirmed_link_ = std::max(confirmed_link_, message.linked_revision);
+  }
   if (is_request(message.body)) {
     answer_request({message.sender, {.id = sender.id, .peer_address = sender.peer_address}},
                    message, now);
@@ -115,9 +133,9 @@ void Voter::store_if_newer(const MatchConfig& config, Revision revision, TimePoi
   }
   record_ = {config, revision};
   if (const auto first = config.first_revisions.find(id_); first != config.first_revisions.end()) {
-    first_listed_revision_ = first->second;
-    last_listed_revision_ = revision;
+    listed_revisions_ = {first->second, revision};
   }
+  confirmed_link_ = std::max(confirmed_link_, config.linked_revision);
   raise_linked_revision(config.linked_revision);
   promised_ballot_ = accepted_ballot_ = {};
   accepted_value_.reset();
@@ -128,26 +146,30 @@ void Voter::set_durable_revision(Revision revision, TimePoint now) {
   durable_revision_ = std::max(durable_revision_, revision);
   set_publishable_revision(revision);
   raise_linked_revision(linked_revision_);
-  announce_link_if_removed();
+  sync_time_ = announcement_time_ = now;
+  announce_link(now);
   notify_listener(nullptr, now);
 }
 
 void Voter::raise_linked_revision(Revision revision) {
   linked_revision_ = std::max(linked_revision_, revision);
-  if (last_listed_revision_ > 0 && first_listed_revision_ <= linked_revision_) {
+  if (listed_revisions_.last > 0 && listed_revisions_.first <= linked_revision_) {
     linked_revision_ =
-        std::max(linked_revision_, std::min(durable_revision_, last_listed_revision_ + 1));
+        std::max(linked_revision_, std::min(durable_revision_, listed_revisions_.last + 1));
   }
 }
 
 // The answer to a query can raise the linked revision to where this voter continues the chain.
-void Voter::announce_link_if_removed() {
-  if (last_listed_revision_ == 0 || is_listed() || is_stopped_ || record_.config.is_final()) {
+void Voter::announce_link(TimePoint now) {
+  if (listed_revisions_.last == 0 || (is_listed() && !is_restored_) || is_stopped_ ||
+      record_.config.is_final() || now < announcement_time_) {
     return;
   }
-  send(record_.config.primary, VoterQuery{}, record_.revision);
-  for (const ReplicaEndpoint& standby : record_.config.standbys) {
-    send(standby, VoterQuery{}, record_.revision);
+  announcement_time_ = now + std::min((now - sync_time_) / 4, kMaxAnnouncementInterval);
+  for (const VoterEndpoint& voter : record_.config.list_voters()) {
+    if (voter.id != id_ && record_.config.has_member(voter.id)) {
+      send(voter, VoterQuery{}, record_.revision);
+    }
   }
 }
 
@@ -183,7 +205,12 @@ bool Voter::is_publishable() const {
   return record_.config.phase != MatchPhase::kEnded || publishable_revision_ >= record_.revision;
 }
 
-bool Voter::is_dismissed(TimePoint now) const { return !is_listed() && now >= dismissal_time_; }
+bool Voter::is_dismissed(TimePoint now) const {
+  const bool may_supply_link = listed_revisions_.last > 0 &&
+                               confirmed_link_ <= listed_revisions_.last &&
+                               !record_.config.is_final();
+  return !is_listed() && now >= dismissal_time_ && !may_supply_link;
+}
 
 void Voter::notify_listener(const VoterMessage* message, TimePoint now) {
   if (listener_ != nullptr) {

@@ -10,6 +10,14 @@ namespace tickwire {
 // How long a voter that is not listed keeps answering, unless it is dismissed.
 inline constexpr Duration kDismissalTimeout = 10s;
 
+// The first and the last revision whose records are known to list a voter, or 0.
+struct ListedRevisions {
+  Revision first = 0;
+  Revision last = 0;
+
+  TICKWIRE_FIELDS(first, last)
+};
+
 class Voter;
 
 // Implemented by the owner of a worker's voters. No function blocks, destroys a Voter, or calls a
@@ -37,7 +45,7 @@ class VoterListener {
   virtual void handle_voter_update(const VoterMessage* message, TimePoint now) = 0;
 };
 
-// Ballots are only in memory, so an id must never be given to a second Voter. Destroying one
+// Ballots are only in memory, so only `restore` may give an id to a second Voter. Destroying one
 // counts as its crash, and is always safe once its Replica is destroyed. Performs no I/O and reads
 // no clock. Not thread-safe.
 //
@@ -50,6 +58,10 @@ class Voter {
   Voter(const Voter&) = delete;
   Voter& operator=(const Voter&) = delete;
 
+  // Continues a voter of an earlier run from its journal entry, which must not have been stopped.
+  // It never votes, but stores later records, and so can link them (rule O2). Call it first.
+  void restore(const MatchRecord& record, ListedRevisions listed_revisions);
+
   // Answers a request, or passes a reply to the replica. `sender` is the authenticated worker, of
   // which only `id` and `peer_address` are read. Ignores a message of another incarnation.
   void handle_message(const WorkerEndpoint& sender, const VoterMessage& message, TimePoint now);
@@ -59,9 +71,9 @@ class Voter {
   void adopt_published_record(const MatchRecord& record, TimePoint now);
   // Answers VoterHost::store_record.
   void set_durable_revision(Revision revision, TimePoint now);
-  // If the voter has been removed, passes its linked revision to the replicas, which no longer
-  // query it. Call it periodically, since the messages may be lost.
-  void announce_link_if_removed();
+  // If the voter has been removed or restored, passes its linked revision to the replicas, whose
+  // queries no longer reach it. Call it periodically, since the messages may be lost.
+  void announce_link(TimePoint now);
   // Suspends kDismissalTimeout until the next record. An accepted value may list a new witness, and
   // be decided much later.
   void await_next_record() { dismissal_time_ = kNever; }
@@ -69,7 +81,7 @@ class Voter {
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   // Freezes the record for outcome recovery: the replica is discarded, and requests get VoterGone.
   // Does nothing if the record is final, since that cannot change either. The record may be
-  // reported once get_durable_revision has reached it.
+  // reported once it is on disk, together with the stop if the owner restores voters.
   void stop(TimePoint now);
 
   // For the replica; none of these calls it back. `listener` may be nullptr.
@@ -95,6 +107,7 @@ class Voter {
   // Rule O2: each earlier revision has a voter with a later record on disk. Every message carries
   // it, so that it outlives those voters. It may exceed the revision of this voter's record.
   [[nodiscard]] Revision get_linked_revision() const { return linked_revision_; }
+  [[nodiscard]] ListedRevisions get_listed_revisions() const { return listed_revisions_; }
   [[nodiscard]] Ballot get_promised_ballot() const { return promised_ballot_; }
   [[nodiscard]] Ballot get_accepted_ballot() const { return accepted_ballot_; }
   [[nodiscard]] bool has_accepted_value() const { return accepted_value_.has_value(); }
@@ -106,9 +119,11 @@ class Voter {
   [[nodiscard]] bool is_publishable() const;
   [[nodiscard]] bool is_listed() const { return record_.config.find_voter(id_) != nullptr; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+  [[nodiscard]] bool is_restored() const { return is_restored_; }
+  [[nodiscard]] bool can_vote() const { return !is_stopped_ && !is_restored_; }
   // True if the owner should destroy the voter once its Replica, if any, is destroyed: it is not
-  // listed, and has been dismissed or has waited 10 s for that. The owner decides when to release a
-  // listed voter.
+  // listed, has been dismissed or has waited 10 s for that, and no link depends on it. The owner
+  // decides when to release a listed voter.
   [[nodiscard]] bool is_dismissed(TimePoint now) const;
 
  private:
@@ -125,9 +140,8 @@ class Voter {
   MatchRecord record_;
   Revision durable_revision_ = 0;
   Revision linked_revision_ = 0;
-  // The voter is known to be listed in the records from the first to the last of these.
-  Revision first_listed_revision_ = 0;
-  Revision last_listed_revision_ = 0;
+  Revision confirmed_link_ = 0;  // The highest linked revision that another listed voter has had.
+  ListedRevisions listed_revisions_;
   Revision publishable_revision_ = 0;  // As another voter has reported.
   // For the record after `record_`.
   Ballot promised_ballot_;
@@ -136,8 +150,11 @@ class Voter {
 
   TimePoint release_time_;
   TimePoint request_time_;
-  TimePoint dismissal_time_;  // Applies while the voter is not listed.
+  TimePoint dismissal_time_;     // Applies while the voter is not listed.
+  TimePoint sync_time_;          // Of the last fsync of a record.
+  TimePoint announcement_time_;  // The earliest for `announce_link`.
   bool is_draining_ = false;
+  bool is_restored_ = false;
   bool is_stopped_ = false;
 };
 

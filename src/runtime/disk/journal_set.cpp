@@ -23,7 +23,7 @@ constexpr std::ptrdiff_t kMaxRetainedSegmentCount = 16;
 bool retain_segments(DiskFileSystem& files, const JournalIndex& index) {
   std::set<SegmentIndex> segment_indices;
   for (const ReplicaLog& log : index.logs) {
-    segment_indices.insert(log.seed_location.segment_index);
+    segment_indices.insert(log.checkpoint_location.segment_index);
     for (const auto& [sequence, location] : log.history) {
       segment_indices.insert(location.segment_index);
     }
@@ -134,7 +134,7 @@ std::vector<TickRange> JournalSet::list_missing_ticks(const MatchJournal& journa
     }
   };
   for (const JournalPiece& piece : journal.get_pieces()) {
-    add_gap(piece.log->seed.tick);
+    add_gap(piece.log->initial_checkpoint.tick);
     covered_tick = piece.last_tick;
   }
   // An archive file outlives the log of the match's last replicas.
@@ -142,7 +142,7 @@ std::vector<TickRange> JournalSet::list_missing_ticks(const MatchJournal& journa
   std::vector<std::string> corruptions;  // A replay does not need these files.
   for (const ArchiveReader& archive : open_archives(match_id_, directories_, corruptions)) {
     const ArchiveSummary& summary = archive.get_summary();
-    if (summary.identity == journal.get_newest_log().seed.spec.identity &&
+    if (summary.identity == journal.get_newest_log().initial_checkpoint.spec.identity &&
         summary.position > journal.get_newest_log().get_position()) {
       known_tick = std::max(known_tick, summary.position.tick);
     }

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "match/game_protocol.h"
+#include "runtime/game/core_binding.h"
 #include "runtime/game/message_signal.h"
 
 namespace tickwire {
@@ -28,6 +29,7 @@ struct GameMemory {
   std::atomic<std::uint8_t>
       is_out_of_memory;                 // Set by a game that is about to exit for that reason.
   std::uint32_t earlier_request_count;  // The worker's unanswered requests at the process's start.
+  GameCoreBinding core_binding;
   alignas(64) std::array<std::byte, kMaxGameMessageBytes> message;
 };
 

@@ -61,6 +61,8 @@ class GameProcessSet::Process final : public GameProcess {
       std::copy_n(request.data(), request.size(), memory_->message.data());
       if (!is_awaited) {
         receiver_.start_listening(memory_->response_signal);
+      } else if (memory_->request_signal.state == MessageSignal::kSleeping) {
+        set_.core_binder_.bind_threads(pid_, memory_->core_binding);
       }
       // If the process has ended, the socket holds the notice of that.
       memory_->request_signal.post_message(socket_, request.size());
@@ -72,6 +74,7 @@ class GameProcessSet::Process final : public GameProcess {
     while (end_.is_ok()) {
       const std::optional<GameNotice> notice =
           receiver_.receive_notice(memory_->response_signal, socket_, max_wait);
+      set_.core_binder_.release_thread();
       if (!notice) {
         return std::nullopt;
       }

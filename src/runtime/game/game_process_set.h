@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "node/services/game_process.h"
+#include "runtime/game/core_binding.h"
 #include "runtime/game/fork_server.h"
 
 namespace tickwire {
@@ -30,6 +31,7 @@ class GameProcessSet {
   const ForkServer& fork_server_;
   FileDescriptor epoll_;
   const bool can_raise_priority_;
+  CoreBinder core_binder_;
   std::size_t unanswered_count_ = 0;
   std::set<std::uint64_t> failed_ids_;  // Of processes whose failure no socket reports.
 };

@@ -17,11 +17,13 @@ Result<WorkerConnection> WorkerConnection::attach(FileDescriptor socket,
 }
 
 Result<std::optional<GameRequest>> WorkerConnection::wait_for_request(Duration timeout) {
+  memory_->core_binding.register_thread();
   const std::optional<GameNotice> notice =
       receiver_.receive_notice(memory_->request_signal, socket_, timeout);
   if (!notice) {
     return std::optional<GameRequest>();
   }
+  memory_->core_binding.release_thread();
   if (notice->kind != GameNotice::Kind::kMessage) {
     return Status(StatusCode::kUnavailable, "the worker has ended this game instance");
   }

@@ -102,6 +102,8 @@ std::span<const ControlRoute> get_control_routes() {
       {"POST", "/v1/matches/{match_id}/roster", ApiRole::kIssuer, ReserveSeatsRequest(),
        RosterTokens()},
       {"GET", "/v1/matches/{match_id}/players", kReader, ListPlayersRequest(), PlayerList()},
+      {"POST", "/v1/matches/{match_id}/broadcast", ApiRole::kIssuer, IssueBroadcastPathRequest(),
+       BroadcastPath()},
       {"POST", "/v1/matches/{match_id}/commands", kAdmin, SendCommandRequest(), AppliedTick()},
       {"POST", "/v1/matches/{match_id}/kick", kAdmin, KickPlayerRequest(), AppliedTick()},
       {"POST", "/v1/matches/{match_id}/end", kAdmin, EndMatchRequest(), AppliedTick()},
@@ -134,7 +136,10 @@ bool needs_issuer_header(const ControlRequest& request) {
 std::optional<std::string> match_path(std::string_view pattern, std::string_view path) {
   const std::size_t id_offset = pattern.find(kMatchIdSegment);
   if (id_offset == std::string_view::npos) {
-    return path == pattern ? std::optional(std::string()) : std::nullopt;
+    const std::size_t prefix_size = pattern.find('{');
+    return path.substr(0, prefix_size) == pattern.substr(0, prefix_size)
+               ? std::optional(std::string())
+               : std::nullopt;
   }
   if (!path.starts_with(pattern.substr(0, id_offset))) {
     return std::nullopt;

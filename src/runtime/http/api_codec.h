@@ -31,6 +31,7 @@ const ControlRoute& get_control_route(const ControlRequest& request);
 bool needs_issuer_header(const ControlRequest& request);
 
 // Returns the match id in `path` (empty if the pattern has none), or nullopt if it does not match.
+// Any other variable in braces matches the whole rest of the path.
 std::optional<std::string> match_path(std::string_view pattern, std::string_view path);
 
 // Returns the call with the path and query in place of the URL, and no credential.

@@ -13,7 +13,7 @@ inline const std::vector<std::string>& get_phase_names() {
 
 template <class Value>
   requires std::same_as<Value, EndMatchRequest> || std::same_as<Value, ListPlayersRequest> ||
-           std::same_as<Value, std::monostate>
+           std::same_as<Value, IssueBroadcastPathRequest> || std::same_as<Value, std::monostate>
 void map_fields(JsonMapper& /*mapper*/, Value& /*value*/) {}
 
 template <class Request>
@@ -41,6 +41,11 @@ inline void map_fields(JsonMapper& mapper, ReserveSeatsRequest& request) {
   mapper.map_seconds("lifetime_s", request.lifetime);
 }
 
+inline void map_fields(JsonMapper& mapper, BroadcastSettings& settings) {
+  mapper.map("delay_s", settings.delay_s);
+  mapper.map("view_rate", settings.view_rate);
+}
+
 inline void map_fields(JsonMapper& mapper, CreateMatchRequest& request) {
   MatchSpec& spec = request.spec;
   mapper.map_optional_text("match_id", spec.match_id);
@@ -55,8 +60,10 @@ inline void map_fields(JsonMapper& mapper, CreateMatchRequest& request) {
   mapper.map("parameters", spec.parameters);
   mapper.map("labels", spec.labels);
   mapper.map("has_seat_events", spec.has_seat_events);
+  mapper.map("broadcast", spec.broadcast);
   mapper.map("players", request.players);
   mapper.map_seconds("token_lifetime_s", request.token_lifetime);
+  mapper.map_optional_text("preferred_node", request.preferred_node);
   mapper.map("allows_fault_injection", spec.allows_fault_injection);
 }
 
@@ -239,6 +246,10 @@ inline void map_fields(JsonMapper& mapper, MatchPage& page) {
 inline void map_fields(JsonMapper& mapper, IssuedToken& token) {
   mapper.map_required("token", token.token);
   mapper.map_seconds("expiry_unix_time_s", token.expiry_time);
+}
+
+inline void map_fields(JsonMapper& mapper, BroadcastPath& broadcast) {
+  mapper.map_required("path", broadcast.path);
 }
 
 inline void map_fields(JsonMapper& mapper, AppliedTick& applied) {

@@ -93,6 +93,10 @@ void ApiRouter::add_route(std::string method, std::string path, std::optional<Ap
        }});
 }
 
+void ApiRouter::add_route(std::string method, std::string path, HttpHandler handler) {
+  routes_.push_back({std::move(method), std::move(path), std::nullopt, std::move(handler)});
+}
+
 void ApiRouter::set_credentials(ApiCredentials credentials) {
   const std::scoped_lock lock(credentials_mutex_);
   credentials_ = std::move(credentials);

@@ -21,6 +21,8 @@ class ApiRouter {
   // Adds a route that needs no credential unless `role` is given.
   void add_route(std::string method, std::string path, std::optional<ApiRole> role,
                  std::function<HttpResponse()> handler);
+  // Adds a route whose handler does its own authentication.
+  void add_route(std::string method, std::string path, HttpHandler handler);
   void set_credentials(ApiCredentials credentials);
 
   void handle_request(const HttpRequest& request, HttpResponder responder) const;

@@ -4,9 +4,9 @@
 
 namespace tickwire {
 
-void ConnectionTable::add_connection(int socket, const IpAddress& source, bool is_authenticated) {
+void ConnectionTable::add_connection(int socket, const IpAddress& source, ConnectionKind kind) {
   remove_connection(socket);
-  Pool& pool = pools_.at(is_authenticated ? 1 : 0);
+  Pool& pool = pools_.at(static_cast<std::size_t>(kind));
   Sockets& sockets = pool.sockets_by_source[source];
   if (!sockets.empty()) {
     pool.eviction_order.erase(make_eviction_key(sockets));

@@ -10,20 +10,26 @@
 
 namespace tickwire {
 
-// Holds the connections that are waiting for their client to send or to read. Authenticated and
-// unauthenticated connections have separate limits. Not thread-safe.
+enum class ConnectionKind : std::uint8_t {
+  kNew,  // No request has been answered, so it may be a backend's.
+  kUnauthenticated,
+  kAuthenticated,  // Its last request had a credential.
+};
+
+// Holds the connections that are waiting for their client to send or to read. Each kind has its own
+// limit. Not thread-safe.
 class ConnectionTable {
  public:
   static constexpr unsigned kMaxWaitingCount = 1024;  // Of each kind.
 
   // The long polls of a node can all be answered at once, so their connections get further room.
   explicit ConnectionTable(std::size_t long_poll_count = 0) {
-    pools_[1].max_count += long_poll_count;
+    pools_[static_cast<std::size_t>(ConnectionKind::kAuthenticated)].max_count += long_poll_count;
   }
 
   // Makes `socket` the newest of its kind. Above its limit, shuts down the oldest one of the
   // source that has the most, which its owner then sees as an error and closes.
-  void add_connection(int socket, const IpAddress& source, bool is_authenticated);
+  void add_connection(int socket, const IpAddress& source, ConnectionKind kind);
   // Call it before `socket` is closed. Ignores an unknown one.
   void remove_connection(int socket);
 
@@ -45,7 +51,7 @@ class ConnectionTable {
 
   [[nodiscard]] static EvictionKey make_eviction_key(const Sockets& sockets);
 
-  std::array<Pool, 2> pools_;
+  std::array<Pool, 3> pools_;
   std::unordered_map<int, Position> positions_;
   std::uint64_t last_sequence_ = 0;
 };

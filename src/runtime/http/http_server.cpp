@@ -20,10 +20,10 @@
 namespace tickwire {
 namespace {
 
-// The waiting connections of both kinds, plus as many whose request is being handled, plus the
+// The waiting connections of the three kinds, plus as many whose request is being handled, plus the
 // long polls in both states.
 constexpr unsigned kMaxConnectionCount =
-    3 * ConnectionTable::kMaxWaitingCount + 2 * kMaxLongPollCount;
+    4 * ConnectionTable::kMaxWaitingCount + 2 * kMaxLongPollCount;
 constexpr unsigned kIdleTimeoutSeconds = 30;
 // A proxy fails the request for which it reuses a connection that the server is closing, so the
 // proxy's idle timeout must expire first.
@@ -170,7 +170,7 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
     const std::scoped_lock lock(dispatcher.mutex_);
     if (code == MHD_CONNECTION_NOTIFY_STARTED) {
       dispatcher.connections_.add_connection(get_socket(connection), get_source_ip(connection),
-                                             /*is_authenticated=*/false);
+                                             ConnectionKind::kNew);
       dispatcher.select_credentials(connection);
       dispatcher.acceptor_.handle_connection_start(
           MHD_get_connection_info(connection, MHD_CONNECTION_INFO_DAEMON)->daemon,
@@ -261,7 +261,9 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
                                 kAuthenticatedIdleTimeoutSeconds);
     }
     connections_.add_connection(get_socket(exchange.connection), get_source_ip(exchange.connection),
-                                exchange.response->is_authenticated);
+                                exchange.response->is_authenticated
+                                    ? ConnectionKind::kAuthenticated
+                                    : ConnectionKind::kUnauthenticated);
     return queue_response(exchange.connection, *exchange.response);
   }
 

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "runtime/network/tls_identity.h"
 #include "runtime/system/system.h"
 #include "tickwire/address.h"
 #include "tickwire/status.h"
@@ -40,13 +41,6 @@ struct HttpResponse {
 using HttpResponder = std::function<void(HttpResponse)>;
 // Runs on the server's thread, and must not block.
 using HttpHandler = std::function<void(const HttpRequest&, HttpResponder)>;
-
-// The contents of PEM files. If empty, the server speaks plain HTTP.
-struct TlsIdentity {
-  std::string certificate;
-  std::string key;
-  bool operator==(const TlsIdentity&) const = default;
-};
 
 struct HttpServerOptions {
   Address bind_address;

@@ -13,8 +13,10 @@
 #include <thread>
 
 #include "common/error.h"
+#include "runtime/network/optional_tls_stream.h"
 #include "runtime/system/system.h"
 #include "transport/packet_type.h"
+#include "transport/relay_address.h"
 
 namespace tickwire {
 namespace {
@@ -24,6 +26,7 @@ namespace beast = boost::beast;
 using asio::ip::tcp;
 using asio::ip::udp;
 using ErrorCode = boost::system::error_code;
+using TlsContext = OptionalTlsStream::TlsContext;
 
 // A burst may wait this long for TCP's window. Later datagrams are dropped until it has left.
 constexpr Duration kMaxBacklogTime = 30ms;
@@ -40,10 +43,35 @@ std::uint64_t hash_network(const asio::ip::address& address) {
   return XXH3_64bits(ip.to_bytes().data(), ip.is_v4_mapped() ? 16 : 8);
 }
 
+// Returns null for an empty identity.
+Result<TlsContext> create_tls_context(const TlsIdentity& tls) {
+  if (tls == TlsIdentity()) {
+    return TlsContext();
+  }
+  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
+  SSL_CTX* const handle = context->native_handle();
+  SSL_CTX_set_min_proto_version(handle, TLS1_2_VERSION);
+  SSL_CTX_set_options(handle, SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
+  // The default would ask the terminal for the password of an encrypted key.
+  context->set_password_callback(
+      [](std::size_t /*size*/, auto /*purpose*/) { return std::string(); });
+  ErrorCode error;
+  if (context->use_certificate_chain(asio::buffer(tls.certificate), error) ||
+      context->use_private_key(asio::buffer(tls.key), asio::ssl::context::pem, error) ||
+      SSL_CTX_check_private_key(handle) != 1) {
+    return Status(
+        StatusCode::kInvalidArgument,
+        "client.certificate_file and client.key_file are not a matching pair in PEM format");
+  }
+  return context;
+}
+
 class Connection;
 
 struct GatewayState {
   WebSocketLimits limits;
+  TlsContext tls{};
   std::list<Connection*> pending{};  // Oldest first.
   std::atomic<std::uint64_t> connection_count = 0;
   std::atomic<std::uint64_t> refused_connection_count = 0;
@@ -74,13 +102,31 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void start(const udp::endpoint& worker) {
     ErrorCode error;
-    std::ignore = stream_.next_layer().set_option(tcp::no_delay(true), error);
+    std::ignore = get_socket().set_option(tcp::no_delay(true), error);
     stream_.binary(true);
     stream_.auto_fragment(false);
     stream_.read_message_max(kMaxDatagramBytes);
     wait_for_deadline();
-    stream_.async_accept([self = shared_from_this(), worker](ErrorCode accept_error) {
-      if (accept_error || self->open_relay(worker)) {
+    stream_.next_layer().async_negotiate(gateway_.tls,
+                                         [self = shared_from_this(), worker](ErrorCode tls_error) {
+                                           tls_error ? self->close() : self->accept_upgrade(worker);
+                                         });
+  }
+
+  void close() {
+    end_pending();
+    ErrorCode error;
+    std::ignore = get_socket().close(error);
+    std::ignore = relay_.close(error);
+    timer_.cancel();
+  }
+
+ private:
+  tcp::socket& get_socket() { return stream_.next_layer().next_layer(); }
+
+  void accept_upgrade(const udp::endpoint& worker) {
+    stream_.async_accept([self = shared_from_this(), worker](ErrorCode error) {
+      if (error || self->open_relay(worker)) {
         self->close();
         return;
       }
@@ -89,22 +135,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     });
   }
 
-  void close() {
-    end_pending();
-    ErrorCode error;
-    std::ignore = stream_.next_layer().close(error);
-    std::ignore = relay_.close(error);
-    timer_.cancel();
-  }
-
- private:
   // The worker limits invalid requests by their source's IP address. So each network of clients
   // gets a loopback address of its own, of which only IPv4 has several.
   ErrorCode open_relay(const udp::endpoint& worker) {
     ErrorCode error;
     if (!relay_.open(worker.protocol(), error) && worker.address().is_v4()) {
-      const asio::ip::address_v4 source(0x7f80'0000 +
-                                        static_cast<std::uint32_t>(network_ % 0x7f'ffff));
+      const asio::ip::address_v4 source(make_relay_ip(network_));
       std::ignore = relay_.bind({source, 0}, error);
     }
     return error || relay_.non_blocking(true, error) ? error : relay_.connect(worker, error);
@@ -119,7 +155,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void wait_for_deadline() {
     timer_.expires_at(deadline_);
     timer_.async_wait([self = shared_from_this()](ErrorCode error) {
-      error || !self->stream_.next_layer().is_open() || read_monotonic_clock() >= self->deadline_
+      error || !self->get_socket().is_open() || read_monotonic_clock() >= self->deadline_
           ? self->close()
           : self->wait_for_deadline();
     });
@@ -169,7 +205,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   bool has_standing_backlog() {
     int unsent_byte_count = 0;
-    ioctl(stream_.next_layer().native_handle(), SIOCOUTQNSD, &unsent_byte_count);
+    ioctl(get_socket().native_handle(), SIOCOUTQNSD, &unsent_byte_count);
     const TimePoint now = read_monotonic_clock();
     if (unsent_byte_count == 0) {
       backlog_start_time_ = now;
@@ -179,7 +215,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   GatewayState& gateway_;
   std::uint64_t network_;
-  beast::websocket::stream<tcp::socket, /*deflateSupported=*/false> stream_;
+  beast::websocket::stream<OptionalTlsStream, /*deflateSupported=*/false> stream_;
   udp::socket relay_;
   asio::steady_timer timer_;
   TimePoint deadline_;
@@ -193,7 +229,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 class Gateway final : public WebSocketGateway {
  public:
-  explicit Gateway(const WebSocketLimits& limits) : state_{limits} {}
+  Gateway(const WebSocketLimits& limits, TlsContext tls) : state_{limits, std::move(tls)} {}
   Gateway(const Gateway&) = delete;
   Gateway& operator=(const Gateway&) = delete;
   ~Gateway() override { context_.stop(); }
@@ -220,6 +256,14 @@ class Gateway final : public WebSocketGateway {
       set_thread_name("websocket");
       context_.run();
     });
+  }
+
+  Status set_tls_identity(const TlsIdentity& tls) override {
+    Result<TlsContext> tls_context = create_tls_context(tls);
+    TICKWIRE_RETURN_IF_ERROR(tls_context);
+    asio::post(context_,
+               [this, replacement = *std::move(tls_context)] { state_.tls = replacement; });
+    return {};
   }
 
   [[nodiscard]] WebSocketStats get_stats() const override {
@@ -276,9 +320,16 @@ class Gateway final : public WebSocketGateway {
 
 }  // namespace
 
+Status WebSocketGateway::validate_tls_identity(const TlsIdentity& tls) {
+  return create_tls_context(tls).get_status();
+}
+
 Result<std::unique_ptr<WebSocketGateway>> WebSocketGateway::start(
-    std::span<const Address> worker_addresses, const WebSocketLimits& limits) {
-  auto gateway = std::make_unique<Gateway>(limits);
+    std::span<const Address> worker_addresses, const WebSocketLimits& limits,
+    const TlsIdentity& tls) {
+  Result<TlsContext> tls_context = create_tls_context(tls);
+  TICKWIRE_RETURN_IF_ERROR(tls_context);
+  auto gateway = std::make_unique<Gateway>(limits, *std::move(tls_context));
   for (const Address& address : worker_addresses) {
     try {
       gateway->listen(address);

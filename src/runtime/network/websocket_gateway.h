@@ -7,6 +7,7 @@
 #include <span>
 
 #include "common/time.h"
+#include "runtime/network/tls_identity.h"
 #include "tickwire/address.h"
 #include "tickwire/status.h"
 
@@ -31,12 +32,16 @@ struct WebSocketStats {
 // Has a thread of its own.
 class WebSocketGateway {
  public:
-  // `worker_addresses` are the local addresses of the workers' UDP sockets.
+  // `worker_addresses` are the local addresses of the workers' UDP sockets. With `tls`, the
+  // same ports also accept wss.
   static Result<std::unique_ptr<WebSocketGateway>> start(std::span<const Address> worker_addresses,
-                                                         const WebSocketLimits& limits = {});
+                                                         const WebSocketLimits& limits = {},
+                                                         const TlsIdentity& tls = {});
+  static Status validate_tls_identity(const TlsIdentity& tls);
   virtual ~WebSocketGateway() = default;
 
-  // Thread-safe.
+  // Both are thread-safe. The first affects only later connections, and none after an error.
+  virtual Status set_tls_identity(const TlsIdentity& tls) = 0;
   [[nodiscard]] virtual WebSocketStats get_stats() const = 0;
 };
 

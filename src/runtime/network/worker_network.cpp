@@ -7,7 +7,7 @@ namespace tickwire {
 WorkerNetwork::WorkerNetwork(std::unique_ptr<DatagramChannel> client_channel, UdpSocket peer_socket,
                              std::unique_ptr<PeerInputFilter> peer_filter)
     : client_(std::move(client_channel)),
-      // With GRO, because a frame takes two datagrams, and a seed hundreds.
+      // With GRO, because a frame takes two datagrams, and an initial checkpoint hundreds.
       peer_(std::move(peer_socket), kPeerBatchCapacity),
       peer_filter_(std::move(peer_filter)) {}
 

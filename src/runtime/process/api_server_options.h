@@ -1,4 +1,4 @@
-// The options of a node's HTTP server.
+// The options of a node's HTTP server and WebSocket gateway.
 #pragma once
 
 #include "runtime/http/http_server.h"
@@ -8,5 +8,8 @@ namespace tickwire {
 
 // Reads api.certificate_file and api.key_file, if they are set.
 Result<HttpServerOptions> load_api_server_options(const NodeConfig& config);
+
+// Reads and validates client.certificate_file and client.key_file, if they are set.
+Result<TlsIdentity> load_client_tls_identity(const NodeConfig& config);
 
 }  // namespace tickwire

@@ -103,6 +103,14 @@ Status validate_api_certificate(const NodeConfig& config) {
   return validate_validity_period(*pem);
 }
 
+Finding check_client_certificate(const NodeConfig& config) {
+  const Result<TlsIdentity> tls = load_client_tls_identity(config);
+  const Status status = tls.is_ok() ? validate_validity_period(tls->certificate) : tls.get_status();
+  return status.is_ok() ? Finding{Severity::kOk, "client_certificate",
+                                  "client.certificate_file matches client.key_file"}
+                        : make_finding("client_certificate", status);
+}
+
 Finding check_api_certificate(const NodeConfig& config) {
   const Status status = validate_api_certificate(config);
   return status.is_ok() ? Finding{Severity::kOk, "api_certificate",
@@ -231,6 +239,9 @@ std::vector<Finding> diagnose_node(const NodeConfig& config) {
   }
   if (!config.api_certificate_file.empty()) {
     findings.push_back(check_api_certificate(config));
+  }
+  if (!config.client_certificate_file.empty()) {
+    findings.push_back(check_client_certificate(config));
   }
   findings.push_back(check_addresses(config));
   if (const Result<UdpSocket> socket = UdpSocket::open(make_loopback_address(0)); socket.is_ok()) {

@@ -57,7 +57,8 @@ Status read_secret_files(const NodeConfig& config) {
     TICKWIRE_RETURN_IF_ERROR(load_api_credentials(config.key_directory));
   }
   for (const std::string& path :
-       {config.api_certificate_file, config.api_key_file, config.store.password_file}) {
+       {config.api_certificate_file, config.api_key_file, config.client_certificate_file,
+        config.client_key_file, config.store.password_file}) {
     if (!path.empty()) {
       TICKWIRE_RETURN_IF_ERROR(read_file(path));
     }

@@ -145,6 +145,15 @@ Status validate_security(const NodeConfig& config) {
         "key_directory is required {}; `keys generate` creates one",
         is_loopback_only ? "unless the node is standalone" : "to serve a non-loopback address");
   }
+  if (config.client_certificate_file.empty() != config.client_key_file.empty()) {
+    return make_config_error("client.certificate_file and client.key_file require each other");
+  }
+  if (!config.client_certificate_file.empty() &&
+      (!config.accepts_websockets || config.client.bind_address.port == 0)) {
+    return make_config_error(
+        "client.certificate_file requires client.websocket, and a port other than 0 in "
+        "client.bind");
+  }
   if (config.api_certificate_file.empty() != config.api_key_file.empty()) {
     return make_config_error("api.certificate_file and api.key_file require each other");
   }

@@ -50,6 +50,8 @@ struct NodeConfig {
   // firewall. See journal/af-xdp.md.
   std::string client_xdp_device;
   bool accepts_websockets = false;
+  std::string client_certificate_file;
+  std::string client_key_file;
   UdpListenerConfig peer;
   Address api_address;
   std::string api_certificate_file;

@@ -27,6 +27,7 @@ LogLevel get_log_level(NodeEventKind kind) {
     case NodeEventKind::kMatchUnresolved:
     case NodeEventKind::kMatchIdCollision:
     case NodeEventKind::kGameLoadFailed:
+    case NodeEventKind::kBroadcastError:
       return LogLevel::kError;
     case NodeEventKind::kMatchRefused:
     case NodeEventKind::kJoinRefused:

@@ -187,6 +187,11 @@ std::vector<NodeSetting> make_listener_settings() {
                    "Also accept players over WebSocket, on the TCP ports of client.bind, unless "
                    "its port is 0",
                    kBoolean, &NodeConfig::accepts_websockets),
+      make_setting("client.certificate_file", "",
+                   "PEM certificate chain; also accept wss on the WebSocket ports", kPath,
+                   &NodeConfig::client_certificate_file),
+      make_setting("client.key_file", "", "PEM private key of client.certificate_file", kPath,
+                   &NodeConfig::client_key_file),
       make_setting("peer.bind", "127.0.0.1:7500",
                    "UDP address for other nodes; the node uses `threads` + 1 ports from this one",
                    kAddress, &NodeConfig::peer, &UdpListenerConfig::bind_address),

@@ -2,6 +2,7 @@
 
 #include "common/error.h"
 #include "runtime/network/xdp/xdp_channel.h"
+#include "runtime/process/api_server_options.h"
 
 namespace tickwire {
 namespace {
@@ -82,7 +83,10 @@ Status NodeThreads::start(const NodeConfig& config, WorkerOptions options, NodeS
   }
   // The number of a UDP port that the kernel has chosen may be taken in TCP.
   if (config.accepts_websockets && config.client.bind_address.port != 0) {
-    Result<std::unique_ptr<WebSocketGateway>> gateway = WebSocketGateway::start(client_addresses);
+    const Result<TlsIdentity> tls = load_client_tls_identity(config);
+    TICKWIRE_RETURN_IF_ERROR(tls);
+    Result<std::unique_ptr<WebSocketGateway>> gateway =
+        WebSocketGateway::start(client_addresses, {}, *tls);
     TICKWIRE_RETURN_IF_ERROR(gateway);
     gateway_ = *std::move(gateway);
   }

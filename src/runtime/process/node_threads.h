@@ -34,6 +34,9 @@ class NodeThreads {
   [[nodiscard]] const std::vector<WorkerEndpoint>& get_worker_endpoints() const {
     return worker_endpoints_;
   }
+  Status set_client_tls_identity(const TlsIdentity& tls) {
+    return gateway_ ? gateway_->set_tls_identity(tls) : Status();
+  }
   [[nodiscard]] WebSocketStats get_websocket_stats() const {
     return gateway_ ? gateway_->get_stats() : WebSocketStats();
   }

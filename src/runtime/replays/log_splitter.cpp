@@ -129,19 +129,20 @@ void LogSplitter::start_log(ReplicaId replica_id, const ReplicaStartRecord& star
     losses_.push_back(checkpoint.get_status().get_message());
     return;
   }
-  const CheckpointHeader& seed = checkpoint->header;
+  const CheckpointHeader& initial_checkpoint = checkpoint->header;
   OpenLog& log = logs_[replica_id];
-  if (seed.tick < log.frames.name.last_tick) {
+  if (initial_checkpoint.tick < log.frames.name.last_tick) {
     return;
   }
   flush_log(log);
-  const TickVersion version{seed.term, seed.state_hash};
-  PendingObject object{.match_id = seed.spec.match_id,
-                       .name = {seed.spec.identity.incarnation, ReplayObjectKind::kFrames,
-                                seed.term, seed.tick, seed.tick, version},
-                       .start_time = start.wall_time,
-                       .start_segment_index = segment_index_};
-  log = {object, version, seed.tick, seed.is_over};
+  const TickVersion version{initial_checkpoint.term, initial_checkpoint.state_hash};
+  PendingObject object{
+      .match_id = initial_checkpoint.spec.match_id,
+      .name = {initial_checkpoint.spec.identity.incarnation, ReplayObjectKind::kFrames,
+               initial_checkpoint.term, initial_checkpoint.tick, initial_checkpoint.tick, version},
+      .start_time = start.wall_time,
+      .start_segment_index = segment_index_};
+  log = {object, version, initial_checkpoint.tick, initial_checkpoint.is_over};
   object.name.kind = ReplayObjectKind::kSeed;
   append_part(object, start.checkpoint);
   objects_.push_back(std::move(object));

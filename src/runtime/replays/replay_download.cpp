@@ -9,7 +9,7 @@
 namespace tickwire {
 namespace {
 
-// The frames of `object` up to `last_tick`, or its seed.
+// The frames of `object` up to `last_tick`, or its initial checkpoint.
 struct ObjectPrefix {
   const ReplayObjectName* object = nullptr;
   Tick last_tick = 0;
@@ -44,28 +44,33 @@ std::vector<ObjectPrefix> trace_history(std::span<const ReplayObjectName> object
   return history;
 }
 
-// Returns the earliest seed that leads to the end of `newest` and the frames after it, or nothing.
+// Returns the earliest initial checkpoint that leads to the end of `newest` and the frames after
+// it, or nothing.
 std::vector<ObjectPrefix> plan_log(std::span<const ReplayObjectName> objects,
                                    const ReplayObjectName& newest) {
   std::vector<ObjectPrefix> log = trace_history(objects, newest);
-  const auto is_in_history = [&](const ReplayObjectName& seed) {
-    return &seed == &newest || std::ranges::any_of(log, [&](const ObjectPrefix& prefix) {
-      const ReplayObjectName& frames = *prefix.object;
-      return seed.last_tick == frames.base_tick
-                 ? seed.base_version == frames.base_version
-                 : seed.last_tick <= prefix.last_tick &&
-                       has_frame(frames, {seed.term, seed.last_tick});
-    });
+  const auto is_in_history = [&](const ReplayObjectName& initial_checkpoint) {
+    return &initial_checkpoint == &newest ||
+           std::ranges::any_of(log, [&](const ObjectPrefix& prefix) {
+             const ReplayObjectName& frames = *prefix.object;
+             return initial_checkpoint.last_tick == frames.base_tick
+                        ? initial_checkpoint.base_version == frames.base_version
+                        : initial_checkpoint.last_tick <= prefix.last_tick &&
+                              has_frame(frames,
+                                        {initial_checkpoint.term, initial_checkpoint.last_tick});
+           });
   };
-  const auto seed = std::ranges::find_if(objects, [&](const ReplayObjectName& object) {
-    return object.kind == ReplayObjectKind::kSeed && is_in_history(object);
-  });
-  if (seed == objects.end()) {
+  const auto initial_checkpoint =
+      std::ranges::find_if(objects, [&](const ReplayObjectName& object) {
+        return object.kind == ReplayObjectKind::kSeed && is_in_history(object);
+      });
+  if (initial_checkpoint == objects.end()) {
     return {};
   }
-  std::erase_if(log,
-                [&](const ObjectPrefix& prefix) { return prefix.last_tick <= seed->last_tick; });
-  log.insert(log.begin(), {&*seed, seed->last_tick});
+  std::erase_if(log, [&](const ObjectPrefix& prefix) {
+    return prefix.last_tick <= initial_checkpoint->last_tick;
+  });
+  log.insert(log.begin(), {&*initial_checkpoint, initial_checkpoint->last_tick});
   return log;
 }
 
@@ -99,7 +104,8 @@ class JournalBuilder {
         TICKWIRE_RETURN_IF_ERROR(write_log(log, first_written_tick ? 0 : saved_tick));
         first_written_tick = log.front().last_tick;
       } else if (!first_written_tick) {
-        // These frames have no seed. The reader reports the ticks up to a saved tick as missing.
+        // These frames have no initial checkpoint. The reader reports the ticks up to a saved tick
+        // as missing.
         const Result<ReplayObjectContent> content = fetch_content(*end);
         TICKWIRE_RETURN_IF_ERROR(content);
         saved_tick = std::max(saved_tick, content->saved_tick);

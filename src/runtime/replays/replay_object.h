@@ -17,7 +17,7 @@ struct ReplayObjectName {
   ReplayObjectKind kind = ReplayObjectKind::kSeed;
   Term term = 0;
   Tick last_tick = 0;
-  // The state that the first frame applies to, or that the seed has.
+  // The state that the first frame applies to, or that the initial checkpoint has.
   Tick base_tick = 0;
   TickVersion base_version;
 };

@@ -6,6 +6,7 @@
 #include "scenario/check/rate_check.h"
 #include "scenario/runner/run_schedule.h"
 #include "test_support/fault_commands.h"
+#include "transport/model/link_option_ranges.h"
 #include "transport/packet_type.h"
 
 namespace tickwire {
@@ -63,8 +64,9 @@ BotPlayer::BotPlayer(PlayerContext& context, ClientIndex index, const StartClien
       link_delay_(draw_base_delay(link_section_, start.link_seed)),
       base_delay_(link_delay_ + start.path_delay),
       clock_drift_(random_.draw_real(-1e-6, 1e-6) * context.scenario.players.clock_drift_ppm),
-      link_(create_link(link_section_, link_delay_, random_.draw_bits(), now)),
-      monitor_(link_, link_delay_, {match_start_time_, context.scenario.match.tick_rate}, now),
+      paths_(create_paths(now)),
+      monitor_(paths_.front().link, link_delay_,
+               {match_start_time_, context.scenario.match.tick_rate}, now),
       meter_(create_meter_settings(context, match_start_time_, base_delay_),
              context.record.by_link[link_section_.name], context.record.timeline, now),
       history_{.player_id = start.player_id},
@@ -74,13 +76,35 @@ BotPlayer::BotPlayer(PlayerContext& context, ClientIndex index, const StartClien
       now_(now),
       next_frame_time_(now +
                        from_seconds(random_.draw_real() / context.scenario.players.frame_rate)) {
+  if (paths_.size() > 1) {
+    monitor_.add_second_link(paths_.back().link);
+  }
+  if (link_section_.blocks_udp) {
+    tcp_path_ = std::make_unique<TcpPath>(paths_.front().link, link_section_.options.mtu,
+                                          context.host, monitor_,
+                                          std::bind_front(&BotPlayer::record_downlink, this), now);
+  }
   if (const Status status = connect(start.token); !status.is_ok()) {
     stop_with_notice(PlayerNotice::Kind::kDisconnected, status.get_message());
   }
 }
 
+std::vector<BotPlayer::Path> BotPlayer::create_paths(TimePoint now) {
+  const std::uint64_t seed = random_.draw_bits();
+  std::vector<Path> paths;
+  paths.push_back({create_link(link_section_, link_delay_, seed, now)});
+  if (link_section_.path_count > 1) {
+    const Duration delay =
+        std::min(link_delay_ + from_milliseconds(link_section_.second_path_extra_rtt_ms / 2),
+                 from_milliseconds(kMaxLinkRttMs / 2.0));
+    paths.push_back(
+        {create_link(link_section_, delay, link_section_.paths_share_outages ? seed : ~seed, now)});
+  }
+  return paths;
+}
+
 Status BotPlayer::connect(const std::string& token) {
-  TICKWIRE_RETURN_IF_ERROR(open_socket());
+  TICKWIRE_RETURN_IF_ERROR(open_sockets());
   Result<Client> client =
       Client::connect({.schema = context_.application.game.schema,
                        .predict_input = [this](InputContext& input) { bot_->predict_input(input); },
@@ -90,14 +114,20 @@ Status BotPlayer::connect(const std::string& token) {
                       token, get_client_time());
   TICKWIRE_RETURN_IF_ERROR(client);
   client_ = std::move(*client);
+  client_->set_second_path_enabled(paths_.size() > 1);
   return {};
 }
 
-Status BotPlayer::open_socket() {
-  Result<std::unique_ptr<PlayerSocket>> socket = context_.host.open_socket();
-  TICKWIRE_RETURN_IF_ERROR(socket);
-  socket_ = std::move(*socket);
-  link_.clear_nat_mappings();
+Status BotPlayer::open_sockets() {
+  if (tcp_path_) {
+    tcp_path_->reset_connections();
+  }
+  for (Path& path : paths_) {
+    Result<std::unique_ptr<PlayerSocket>> socket = context_.host.open_socket();
+    TICKWIRE_RETURN_IF_ERROR(socket);
+    path.socket = std::move(*socket);
+    path.link.clear_nat_mappings();
+  }
   return {};
 }
 
@@ -106,7 +136,7 @@ void BotPlayer::handle_command(const PlayerCommand& command, TimePoint now) {
   if (!client_) {
     return;
   }
-  read_socket();
+  read_sockets();
   const auto stop_inputs = [&] { input_phase_ = std::max(input_phase_, InputPhase::kDraining); };
   std::visit(Overloaded{
                  [&](const StartClient&) { check(false, "a client index is started only once"); },
@@ -117,13 +147,15 @@ void BotPlayer::handle_command(const PlayerCommand& command, TimePoint now) {
                  [&](const CrashClient&) { stop(now); },
                  [&](const StopInputs&) { stop_inputs(); },
                  [&](const RebindSocket&) {
-                   if (const Status status = open_socket(); !status.is_ok()) {
+                   if (const Status status = open_sockets(); !status.is_ok()) {
                      stop_with_notice(PlayerNotice::Kind::kDisconnected, status.get_message());
                    }
                  },
                  [&](const CrashGame& crash) { pending_game_fault_ = crash.fault; },
                  [&](const StartBlackout& blackout) {
-                   link_.add_blackout(blackout.interval.start, blackout.interval.end);
+                   for (Path& path : paths_) {
+                     path.link.add_blackout(blackout.interval.start, blackout.interval.end);
+                   }
                  },
                  [&](const ExcludeInterval& exclusion) { meter_.exclude(exclusion.interval); },
                  [&](const ExpectResume& resume) { resume_windows_.push_back(resume.interval); },
@@ -147,11 +179,9 @@ void BotPlayer::run_frame(TimePoint now) {
   prefetch_state();
   const Duration floor_lag = monitor_.advance_to(now);
   if (now >= next_read_time_) {
-    read_socket();
+    read_sockets();
   }
-  while (const std::optional<LinkDatagram> datagram = link_.poll_downlink(now_)) {
-    client_->handle_datagram(datagram->address, datagram->bytes, get_client_time());
-  }
+  deliver_datagrams();
   // The first views of a match lack most of its players, at whom a bot aims.
   if (needs_view_freeze_ && std::ssize(history_.views) >= context_.scenario.match.tick_rate) {
     client_->freeze_view();
@@ -174,11 +204,25 @@ void BotPlayer::run_frame(TimePoint now) {
 }
 
 void BotPlayer::send_due_datagrams(TimePoint now) {
-  while (const std::optional<LinkDatagram> datagram = link_.poll_uplink(now)) {
-    socket_->send_datagram(datagram->address, datagram->bytes);
-    record_send_delay(now - datagram->delivery_time, now);
-    monitor_.record_uplink_exit();
+  if (tcp_path_) {
+    tcp_path_->advance_to(now);
+    return;
   }
+  for (Path& path : paths_) {
+    while (const std::optional<LinkDatagram> datagram = path.link.poll_uplink(now)) {
+      path.socket->send_datagram(datagram->address, datagram->bytes);
+      record_send_delay(now - datagram->delivery_time, now);
+      monitor_.record_uplink_exit();
+    }
+  }
+}
+
+TimePoint BotPlayer::get_next_send_time() const {
+  if (tcp_path_) {
+    return tcp_path_->get_next_time();
+  }
+  return std::min(paths_.front().link.get_next_uplink_time(),
+                  paths_.back().link.get_next_uplink_time());
 }
 
 // Like the figures that it qualifies, it leaves out the warm-up.
@@ -194,7 +238,10 @@ void BotPlayer::stop(TimePoint now) {
   }
   now_ = now;
   if (client_) {
-    read_socket();
+    read_sockets();
+  }
+  if (tcp_path_) {
+    tcp_path_->close();
   }
   meter_.finish(now);
   if (client_) {
@@ -243,32 +290,63 @@ void BotPlayer::handle_input_acknowledgement(InputSequence sequence) {
 }
 
 void BotPlayer::prefetch_state() const {
-  prefetch_bytes(socket_.get(), kCacheLineBytes);
   prefetch_bytes(bot_.get(), 2 * kCacheLineBytes);
   monitor_.prefetch();
   meter_.prefetch();
   prefetch_end(history_.inputs);
   prefetch_end(history_.views);
-  link_.prefetch();
+  for (const Path& path : paths_) {
+    prefetch_bytes(path.socket.get(), kCacheLineBytes);
+    path.link.prefetch();
+  }
 }
 
 // The link delays a datagram from the time at which the socket received it. One that arrives after
 // this read is therefore not due before `link_delay_` has passed, and can wait in the socket.
-void BotPlayer::read_socket() {
+void BotPlayer::read_sockets() {
+  if (tcp_path_) {
+    tcp_path_->advance_to(now_);
+    return;
+  }
   std::size_t byte_count = 0;
-  socket_->receive_datagrams(
-      [this, &byte_count](const Address& source, ByteSpan bytes, TimePoint receive_time) {
-        byte_count += bytes.size();
-        const bool is_snapshot = is_snapshot_start(bytes);
-        meter_.record_downlink(get_ip_packet_size(source, bytes.size()), is_snapshot, receive_time);
-        if (const auto interval =
-                is_snapshot ? rate_detector_.record_snapshot(receive_time) : std::nullopt) {
-          send_notice(PlayerNotice::Kind::kMinimumRate, *interval);
-        }
-        link_.push_downlink(source, bytes, receive_time);
-      });
+  for (Path& path : paths_) {
+    const auto receive = [&](const Address& source, ByteSpan bytes, TimePoint receive_time) {
+      byte_count += bytes.size();
+      record_downlink(source, bytes, receive_time);
+      path.link.push_downlink(source, bytes, receive_time);
+    };
+    path.socket->receive_datagrams(std::cref(receive));
+  }
   next_read_time_ =
       byte_count > kMaxDeferredReadBytes ? now_ : now_ + std::min(link_delay_, kMaxReadInterval);
+}
+
+void BotPlayer::record_downlink(const Address& source, ByteSpan datagram, TimePoint receive_time) {
+  const bool is_snapshot = is_snapshot_start(datagram);
+  meter_.record_downlink(get_packet_size(source, datagram), is_snapshot, receive_time);
+  if (const auto interval =
+          is_snapshot ? rate_detector_.record_snapshot(receive_time) : std::nullopt) {
+    send_notice(PlayerNotice::Kind::kMinimumRate, *interval);
+  }
+}
+
+std::size_t BotPlayer::get_packet_size(const Address& server, ByteSpan datagram) const {
+  return get_ip_packet_size(server, datagram.size()) + (tcp_path_ ? TcpPath::kOverheadBytes : 0);
+}
+
+void BotPlayer::deliver_datagrams() {
+  if (tcp_path_) {
+    while (const auto datagram =
+               tcp_path_->receive(client_->get_state() == ConnectionState::kReconnecting)) {
+      client_->handle_datagram(datagram->source, datagram->payload, get_client_time());
+    }
+    return;
+  }
+  for (Path& path : paths_) {
+    while (const std::optional<LinkDatagram> datagram = path.link.poll_downlink(now_)) {
+      client_->handle_datagram(datagram->address, datagram->bytes, get_client_time());
+    }
+  }
 }
 
 void BotPlayer::submit_inputs() {
@@ -299,9 +377,13 @@ void BotPlayer::submit_inputs() {
 void BotPlayer::queue_datagrams() {
   while (const std::optional<OutgoingDatagram> datagram =
              client_->poll_datagram(get_client_time())) {
-    meter_.record_uplink(get_ip_packet_size(datagram->destination, datagram->payload.size()), now_);
+    meter_.record_uplink(get_packet_size(datagram->destination, datagram->payload), now_);
+    if (tcp_path_) {
+      tcp_path_->send(datagram->destination, datagram->payload);
+      continue;
+    }
     monitor_.record_uplink_entry(now_);
-    link_.push_uplink(datagram->destination, datagram->payload, now_);
+    paths_[datagram->path_index].link.push_uplink(datagram->destination, datagram->payload, now_);
   }
 }
 

@@ -7,6 +7,7 @@
 #include "scenario/bots/client_meter.h"
 #include "scenario/bots/minimum_rate_detector.h"
 #include "scenario/bots/player_group.h"
+#include "scenario/bots/tcp_path.h"
 #include "scenario/runner/run_schedule.h"
 #include "tickwire/client.h"
 
@@ -38,10 +39,14 @@ class BotPlayer final : private ClientListener {
 
   // Both return kNever once the client has stopped and its last datagram has left.
   [[nodiscard]] TimePoint get_next_frame_time() const { return next_frame_time_; }
-  [[nodiscard]] TimePoint get_next_send_time() const { return link_.get_next_uplink_time(); }
+  [[nodiscard]] TimePoint get_next_send_time() const;
 
  private:
   enum class InputPhase : std::uint8_t { kPlaying, kDraining, kDrained };
+  struct Path {
+    LinkModel link;
+    std::unique_ptr<PlayerSocket> socket{};
+  };
   // A fault in an external cluster, which is visible only as a change of the primary.
   struct ExternalFault {
     TimePoint start_time;
@@ -52,10 +57,14 @@ class BotPlayer final : private ClientListener {
   void handle_view(const World& view, const ViewChanges& changes) override;
   void handle_input_acknowledgement(InputSequence sequence) override;
 
+  std::vector<Path> create_paths(TimePoint now);
   Status connect(const std::string& token);
-  Status open_socket();
+  Status open_sockets();
   void prefetch_state() const;
-  void read_socket();
+  void read_sockets();
+  void record_downlink(const Address& source, ByteSpan datagram, TimePoint receive_time);
+  void deliver_datagrams();
+  [[nodiscard]] std::size_t get_packet_size(const Address& server, ByteSpan datagram) const;
   void record_send_delay(Duration delay, TimePoint now);
   void submit_inputs();
   void queue_datagrams();
@@ -80,15 +89,15 @@ class BotPlayer final : private ClientListener {
   Duration link_delay_;  // The least delay of the link model.
   Duration base_delay_;  // With the real path.
   double clock_drift_;
-  LinkModel link_;
+  std::vector<Path> paths_;
   LinkMonitor monitor_;
+  std::unique_ptr<TcpPath> tcp_path_;  // If the link blocks UDP. It then drives the first link.
   ClientMeter meter_;
   MinimumRateDetector rate_detector_;
   ClientHistory history_;
   bool hashes_views_;
   bool needs_view_freeze_;  // A light bot decodes only its first second of views.
 
-  std::unique_ptr<PlayerSocket> socket_;
   std::unique_ptr<Bot> bot_;
   std::optional<Client> client_;
   TimePoint now_;

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <thread>
 
+#include "client/udp/websocket_stream.h"
 #include "common/error.h"
 #include "local_cluster/network_namespace.h"
 #include "runtime/network/udp_socket.h"
@@ -53,6 +54,27 @@ class UdpPlayerSocket final : public PlayerSocket {
   ReceiveBatch& receive_batch_;
 };
 
+class WebSocketPlayerSocket final : public PlayerSocket {
+ public:
+  explicit WebSocketPlayerSocket(const Address& server) : server_(server), stream_(server) {}
+
+  void send_datagram(const Address& /*destination*/, ByteSpan datagram) override {
+    stream_.send(datagram);
+  }
+
+  void receive_datagrams(const Receiver& receiver) override {
+    while (const std::optional<ByteSpan> datagram = stream_.receive()) {
+      receiver(server_, *datagram, read_monotonic_clock());
+    }
+  }
+
+  [[nodiscard]] bool has_failed() const override { return stream_.has_failed(); }
+
+ private:
+  Address server_;
+  WebSocketStream stream_;
+};
+
 }  // namespace
 
 class BotThreads::Thread final : private PlayerHost {
@@ -89,6 +111,10 @@ class BotThreads::Thread final : private PlayerHost {
       socket->enable_gro();
     }
     return {std::make_unique<UdpPlayerSocket>(std::move(*socket), receive_batch_)};
+  }
+
+  Result<std::unique_ptr<PlayerSocket>> open_stream(const Address& server) override {
+    return {std::make_unique<WebSocketPlayerSocket>(server)};
   }
 
   EntropySource& get_entropy() override { return entropy_; }

@@ -23,7 +23,8 @@ LinkMonitor::LinkMonitor(LinkModel& link, Duration base_delay, TickClock clock, 
 Duration LinkMonitor::advance_to(TimePoint now) {
   for (; clock_.get_time(next_tick_) <= now; ++next_tick_) {
     const TimePoint send_time = clock_.get_time(next_tick_);
-    if (const std::optional<TimePoint> arrival_time = link_.probe_ideal_downlink(send_time)) {
+    LinkModel& link = second_link_ != nullptr && next_tick_ % 2 == 1 ? *second_link_ : link_;
+    if (const std::optional<TimePoint> arrival_time = link.probe_ideal_downlink(send_time)) {
       arrivals_.push_back({*arrival_time, send_time});
     }
   }

@@ -25,6 +25,9 @@ class LinkMonitor {
   // `link` must outlive the monitor.
   LinkMonitor(LinkModel& link, Duration base_delay, TickClock clock, TimePoint now);
 
+  // From now on the ideal sender alternates between the links. `link` must outlive the monitor.
+  void add_second_link(LinkModel& link) { second_link_ = &link; }
+
   // Runs the ideal sender up to `now`, and returns the view lag that its client has then.
   Duration advance_to(TimePoint now);
   void prefetch() const { prefetch_elements(arrivals_); }
@@ -48,6 +51,7 @@ class LinkMonitor {
   void record_outage(const TimeInterval& outage);
 
   LinkModel& link_;
+  LinkModel* second_link_ = nullptr;
   Duration base_delay_;
   TickClock clock_;
   Tick next_tick_;

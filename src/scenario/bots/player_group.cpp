@@ -47,7 +47,11 @@ class PlayerGroup::Implementation {
       player = std::make_unique<BotPlayer>(context_, command.client, *start, now);
       frames_.push(player->get_next_frame_time(), command.client);
     } else if (player) {
+      const TimePoint previous_send_time = player->get_next_send_time();
       player->handle_command(command, now);
+      if (player->get_next_send_time() != previous_send_time) {
+        sends_.push(player->get_next_send_time(), command.client);
+      }
     }
     remove_if_done(command.client);
   }

@@ -23,6 +23,8 @@ class PlayerSocket {
   // Passes on every datagram that has arrived since the last call. The player calls it at each
   // frame, so an arrival need not wake anything.
   virtual void receive_datagrams(const Receiver& receiver) = 0;
+  // Only a stream can fail.
+  [[nodiscard]] virtual bool has_failed() const { return false; }
 };
 
 class PlayerHost {
@@ -30,6 +32,11 @@ class PlayerHost {
   virtual ~PlayerHost() = default;
   // Each socket has a new source address.
   virtual Result<std::unique_ptr<PlayerSocket>> open_socket() = 0;
+  // Returns a connection to the WebSocket gateway at `server`. Without real nodes, a socket stands
+  // for the gateway's relay.
+  virtual Result<std::unique_ptr<PlayerSocket>> open_stream(const Address& /*server*/) {
+    return open_socket();
+  }
   virtual EntropySource& get_entropy() = 0;
   // Delivered to Director::handle_player_notice.
   virtual void send_notice(PlayerNotice notice) = 0;

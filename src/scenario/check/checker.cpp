@@ -160,7 +160,8 @@ Checker::Checker(const GameDefinition& game, std::vector<JournalSource> sources,
   });
   for (std::size_t index = 0; index < state.sources.size(); ++index) {
     for (const ReplicaLog& log : state.indices[index].logs) {
-      state.logs_by_match[log.seed.spec.match_id].push_back({&log, &state.sources[index]});
+      state.logs_by_match[log.initial_checkpoint.spec.match_id].push_back(
+          {&log, &state.sources[index]});
     }
   }
 }

@@ -104,7 +104,7 @@ ViewRecord ExpectedViewHasher::hash_expected_view(const RelevanceRule& rule, Pla
                                        sum_selected_hashes(public_hashes_, mask_.get_words()));
   const GroupId viewer_group = world_->get_viewer(viewer).group;
   for (const auto& [id, owner, group] : restricted_objects_) {
-    const bool is_owner = owner == viewer;
+    const bool is_owner = owner == get_visible_owner(world_->get_viewer(viewer), viewer);
     const bool is_member = group != kNoGroup && group == viewer_group;
     if ((is_owner || is_member) && mask_.test(id.index)) {
       const std::uint64_t sum = public_sums_[id.index] + (is_owner ? owner_sums_[id.index] : 0) +

@@ -7,6 +7,7 @@ namespace {
 
 // A shorter level load fits in kPrimaryFaultTimeout along with the rest of a failover.
 constexpr Duration kMinExemptLoadTime = 500ms;
+constexpr Duration kGameTickTimeout = 1s;
 
 using Members = std::span<const PlacedReplica>;  // From the primary on.
 
@@ -162,7 +163,8 @@ bool was_store_unreachable(const RunState& state, const TimeInterval& interval) 
          }) == 0;
 }
 
-// A replica may load the game when it becomes a standby, after its seed or after a handover.
+// A replica may load the game when it becomes a standby, after its initial checkpoint or after a
+// handover.
 bool has_become_standby(const TrackedMatch& match, ReplicaId id, const TimeInterval& interval) {
   for (const ObservedConfiguration& configuration : std::views::reverse(match.configurations)) {
     if (configuration.time >= interval.end) {
@@ -171,7 +173,8 @@ bool has_become_standby(const TrackedMatch& match, ReplicaId id, const TimeInter
     const Members replicas = configuration.replicas;
     const auto member = std::ranges::find(replicas, id, &PlacedReplica::id);
     if (member == replicas.end() || member == replicas.begin()) {
-      // A new standby starts to load at its seed, which may be long before it is listed.
+      // A new standby starts to load at its initial checkpoint, which may be long before it is
+      // listed.
       const auto seeded = match.seeded_replicas.find(id);
       return member != replicas.end() || seeded == match.seeded_replicas.end() ||
              seeded->second.first_seen_time >= interval.start;
@@ -251,9 +254,13 @@ int count_usable_machines(const RunState& state, const TimeInterval& interval) {
 bool was_creation_impossible(const RunState& state, const TrackedMatch& match,
                              const TimeInterval& interval) {
   const TimeInterval extended = extend_start(interval, kRecoveryTime);
+  // The answer to the creation can follow the match's start.
+  const TimePoint creation_time =
+      match.configurations.empty() ? match.start_time
+                                   : std::max(match.start_time, match.configurations.front().time);
   const bool is_being_created =
       match.player_count == 0 ||
-      (match.start_time > state.measured_interval.end && extended.contains(match.start_time));
+      (creation_time > state.measured_interval.end && extended.contains(creation_time));
   return !state.options.is_cluster_external && is_being_created &&
          ((!state.scenario.match.generated_ids && was_store_unreachable(state, extended)) ||
           count_usable_machines(state, extended) <= state.scenario.cluster.standby_count);
@@ -324,15 +331,36 @@ bool was_waiting_for_game_load(const RunState& state, const TrackedMatch& match,
     const auto is_disabled = [&](const PlacedReplica& replica) {
       return part.overlaps_any(list_hits(state, replica, disables_replicas));
     };
-    return !replicas.empty() && is_disabled(replicas.front()) &&
+    // A hang is reported as a crash only after the tick timeout.
+    const bool has_lost_game = std::ranges::any_of(match.game_crash_times, [&](TimePoint time) {
+      return part.overlaps({time - kGameTickTimeout, time + load_time});
+    });
+    // A divergence changes the match to state frames, for which every standby loads the game again.
+    const bool has_diverged = std::ranges::any_of(state.incidents, [&](const Incident& incident) {
+      return incident.kind == Incident::Kind::kStandbyDiverged && incident.match == &match &&
+             TimeInterval{interval.start - load_time, part.end}.contains(incident.interval.start);
+    });
+    return !replicas.empty() && (is_disabled(replicas.front()) || has_lost_game) &&
            std::ranges::all_of(replicas.subspan(1), [&](const PlacedReplica& standby) {
-             return is_disabled(standby) ||
+             return is_disabled(standby) || has_diverged ||
                     has_become_standby(match, standby.id, {interval.start - load_time, part.end});
            });
   };
   return load_time >= kMinExemptLoadTime &&
          holds_in_any_configuration_or_proposal(match, extend_start(interval, kPrimaryFaultTimeout),
                                                 has_no_loaded_replica);
+}
+
+bool was_waiting_for_throttled_machine(const RunState& state, const TrackedMatch& match,
+                                       const TimeInterval& interval) {
+  const auto is_unfit = [&](const Fault& fault) {
+    return prevents_placement(fault, state.scenario) || is_throttle(fault, state.scenario);
+  };
+  return state.faults.count_healthy_machines(interval, is_unfit) < 2 &&
+         count_usable_machines(state, interval) >= 2 &&
+         !had_primary_fault(state, match, interval, is_throttle) &&
+         (had_primary_fault(state, match, interval, is_replica_loss) ||
+          had_fault_of_required_standby(state, match, interval, is_replica_loss));
 }
 
 bool were_known_members_down(const RunState& state, const TrackedMatch& match,

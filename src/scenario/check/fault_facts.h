@@ -73,9 +73,15 @@ using FaultFilter = bool (*)(const Fault&, const Scenario&);
                                                       const TrackedMatch& match,
                                                       const TimeInterval& interval);
 
-// A takeover waits if the primary fails while each remaining standby is still loading the game.
+// A takeover waits if the primary or its game fails while each remaining standby is still loading
+// the game.
 [[nodiscard]] bool was_waiting_for_game_load(const RunState& state, const TrackedMatch& match,
                                              const TimeInterval& interval);
+
+// The match has lost a replica that it needs, and only throttled machines can take the next.
+[[nodiscard]] bool was_waiting_for_throttled_machine(const RunState& state,
+                                                     const TrackedMatch& match,
+                                                     const TimeInterval& interval);
 
 // A client knows only the members that it last heard of. If all their machines stay down, it needs
 // a new token, even if the match has survived on members that were added in between.

@@ -22,10 +22,10 @@ std::optional<TickVersion> find_version(const MatchJournal& journal, Tick tick) 
 TimePoint find_durable_time(const MatchJournal& journal, const SourcedLog& copy,
                             const EventView& event) {
   const ReplicaLog& log = *copy.log;
-  // A seed and its history have all earlier events.
-  const Tick tick = std::max(event.tick, log.seed.tick);
+  // An initial checkpoint and its history have all earlier events.
+  const Tick tick = std::max(event.tick, log.initial_checkpoint.tick);
   if (event.sequence < log.get_first_event() || tick > log.last_tick ||
-      log.seed.spec != journal.get_newest_log().seed.spec ||
+      log.initial_checkpoint.spec != journal.get_newest_log().initial_checkpoint.spec ||
       find_version(journal, tick).value_or(log.get_version(tick)) != log.get_version(tick)) {
     return kNever;
   }
@@ -40,7 +40,7 @@ TimePoint find_durable_time(const MatchJournal& journal, const SourcedLog& copy,
   };
   // No reader uses the history before it is complete.
   return std::max(find_sync_time(log.get_location(tick)),
-                  event.sequence >= log.first_seed_event
+                  event.sequence >= log.first_checkpoint_event
                       ? TimePoint()
                       : find_sync_time(log.history.rbegin()->second));
 }
@@ -72,7 +72,8 @@ void check_log_agreement(const MatchJournal& journal, std::span<const SourcedLog
       report(log->saved_tick, "as saved, which is after the end of the newest journal");
     }
     // The replicas of a create that lost a race have another seed, and no frame.
-    for (Tick tick = std::max<Tick>(log->seed.tick, 1); tick <= log->last_tick; ++tick) {
+    for (Tick tick = std::max<Tick>(log->initial_checkpoint.tick, 1); tick <= log->last_tick;
+         ++tick) {
       const TickVersion version = log->get_version(tick);
       const TickVersion expected = find_version(journal, tick).value_or(version);
       if (version != expected && (version.term == expected.term || tick <= log->saved_tick)) {
@@ -99,7 +100,7 @@ void check_divergence(std::span<const SourcedLog> logs, CheckResult& result) {
 void check_event_copies(const MatchHistory& history, const MatchJournal& journal,
                         const EventLog& events, std::span<const SourcedLog> logs,
                         std::size_t missing_disk_count, CheckResult& result) {
-  const bool has_standby = journal.get_newest_log().seed.spec.standby_count > 0;
+  const bool has_standby = journal.get_newest_log().initial_checkpoint.spec.standby_count > 0;
   const std::size_t required_count = has_standby && missing_disk_count == 0 ? 2 : 1;
   const std::vector<TimePoint> delivery_times = find_first_deliveries(history, events);
   std::vector<std::string_view> machines;

@@ -156,7 +156,11 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
              was_creation_impossible(state, match, interval) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kUnanswered:
+      // A status and a token need a quorum read, even if the match keeps playing.
       return was_creation_impossible(state, match, interval) ||
+             ((match.state == TrackedMatch::State::kRequested ||
+               incident.description.ends_with("without a token")) &&
+              had_no_quorum(state, match, interval)) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kDisconnect:
       return explain_abort(state, match, interval.end).is_beyond_failure_model ||
@@ -194,6 +198,10 @@ std::string_view find_known_issue(const RunState& state, const Incident& inciden
   }
   if (const Explanation abort = explain_abort(state, match, interval.end); !abort.is_empty()) {
     return abort.known_issue;
+  }
+  if ((incident.kind == kDisconnect || incident.kind == kResumeMissed) &&
+      was_waiting_for_throttled_machine(state, match, extend_start(interval, kObservationDelay))) {
+    return "TakeoverCompletesIfTheOnlyOtherMachineIsThrottled";
   }
   if (incident.kind == kDisconnect) {
     return were_known_members_down(state, match, interval.start)

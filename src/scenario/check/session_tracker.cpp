@@ -16,6 +16,7 @@ void SessionTracker::record_tick(const Match& match, const Frame* frame) {
     index.reset();
   };
   session_indices_.resize(seats.size());
+  ai_seats_.resize(seats.size());
 
   for (std::size_t player = 0; player < seats.size(); ++player) {
     const Seat& seat = seats[player];
@@ -35,15 +36,17 @@ void SessionTracker::record_tick(const Match& match, const Frame* frame) {
   }
 
   for (const FrameInput& entry : frame != nullptr ? frame->inputs : std::span<const FrameInput>()) {
-    if (!session_indices_[entry.player]) {
-      continue;  // An AI player.
+    if (ai_seats_[entry.player]) {
+      continue;
     }
+    check(session_indices_[entry.player].has_value(), "a frame has an input without a session");
     ReplayedSession& session = sessions_[*session_indices_[entry.player]];
     session.inputs[entry.sequence - session.seat.first_input_sequence] = {
         entry.command ? hash_command(*entry.command) : hash_input(entry.input), tick};
   }
 
   for (std::size_t player = 0; player < seats.size(); ++player) {
+    ai_seats_[player] = seats[player].state == SeatState::kAi;
     if (session_indices_[player] && seats[player].state == SeatState::kFree) {
       end_session(session_indices_[player]);
     }

@@ -26,7 +26,7 @@ struct ReplayedSession {
 
 class SessionTracker {
  public:
-  // Call for each tick of a replay. `frame` is null if the state came from a seed.
+  // Call for each tick of a replay. `frame` is null if the state came from an initial checkpoint.
   void record_tick(const Match& match, const Frame* frame);
 
   // Returns the session that held a seat for `player_id` at `tick`, or null if none is known.
@@ -35,6 +35,7 @@ class SessionTracker {
  private:
   std::vector<ReplayedSession> sessions_;
   std::vector<std::optional<std::size_t>> session_indices_;  // By seat, while it is occupied.
+  std::vector<bool> ai_seats_;                               // By seat, after the previous tick.
 };
 
 }  // namespace tickwire

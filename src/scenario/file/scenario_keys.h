@@ -130,6 +130,10 @@ void visit_keys(auto& visitor, LinkSection& link) {
   visitor.visit_text("trace_file", link.trace_file);
   visitor.visit_number("mtu", link.options.mtu, kMinLinkMtu, kMaxLinkMtu);
   visitor.visit_flag("nat", link.options.nat);
+  visitor.visit_number("path_count", link.path_count, 1, 2);
+  visitor.visit_flag("blocks_udp", link.blocks_udp);
+  visitor.visit_number("second_path_extra_rtt_ms", link.second_path_extra_rtt_ms, 0, kMaxLinkRttMs);
+  visitor.visit_flag("paths_share_outages", link.paths_share_outages);
 }
 
 void visit_keys(auto& visitor, Fault& fault) {

@@ -140,6 +140,9 @@ class ScenarioReader {
     read_entries("link", [&](TableReader& table) {
       visit_keys(table, links.emplace_back());
       load_trace(table, links.back());
+      if (links.back().blocks_udp && links.back().path_count > 1) {
+        table.reject_value("path_count", "1 with blocks_udp, because a second path has only UDP");
+      }
     });
     if (links.empty()) {
       return;

@@ -178,7 +178,10 @@ class Director::Implementation {
         continue;
       }
       if (client.state < ClientState::kPlaying) {
-        add_incident(Incident::Kind::kUnanswered, player_id + " neither joined nor was refused");
+        add_incident(
+            Incident::Kind::kUnanswered,
+            player_id + " neither joined nor was refused" +
+                (client.state == ClientState::kAwaitingToken ? ", and is without a token" : ""));
       } else if (client.state == ClientState::kPlaying) {
         add_incident(Incident::Kind::kNotDrained, player_id + " has unacknowledged inputs");
       } else if (match.state == MatchState::kEnded) {

@@ -23,6 +23,7 @@ struct DirectorOptions {
   std::size_t shard_count = 1;
   // The content of views is checked for one match in this many.
   std::size_t view_check_stride = 1;
+  std::string preferred_node{};  // For the primary of each match.
   // The nodes have clocks of their own and report no events.
   bool is_cluster_external = false;
   bool allows_aborts = false;  // For external faults that may take two replicas at once.

@@ -97,6 +97,7 @@ void FaultSchedule::handle_game_crash(TrackedMatch& match, const NodeEvent& even
         fmt::format("the game of {} crashed {:.3f} s after the start, and no fault explains it: {}",
                     match.id, to_seconds(state_.get_now() - state_.start_time), event.detail));
   }
+  match.game_crash_times.push_back(state_.get_now());
   handle_primary_fault(match, {.action = FaultAction::kDrain});  // Both end in a handover.
 }
 
@@ -358,7 +359,6 @@ void FaultSchedule::handle_primary_fault(TrackedMatch& match, const Fault& fault
       action != FaultAction::kCpuSteal) {
     roster_.exclude_match(match, {now, now + kPrimaryFaultTimeout});
   }
-  match.primary_fault_times.push_back(now);
   const auto has_failed_primary = [&](const AppliedFault& earlier) {
     return takes_replicas(earlier.fault.action) && earlier.interval.start < now &&
            now <= earlier.interval.end;  // A kill has just ended a pause.

@@ -89,14 +89,15 @@ void MatchTracker::create_match(std::size_t number, int generation) {
                  .parameters = scenario.parameters,
                  .allows_fault_injection = needs_match_fault_injection(scenario),
                  .max_downlink_kbit_s = scenario.match.max_downlink_kbit_s};
-  state_.control.call(CreateMatchRequest{std::move(spec)},
-                      [this, &match](const ControlResponse& response, TimePoint send_time) {
-                        handle_creation(match, response);
-                        if (const auto* status = std::get_if<MatchStatus>(&response.body)) {
-                          adopt_generated_id(match, status->summary.match_id);
-                          handle_status(match, *status, send_time);
-                        }
-                      });
+  state_.control.call(
+      CreateMatchRequest{.spec = std::move(spec), .preferred_node = state_.options.preferred_node},
+      [this, &match](const ControlResponse& response, TimePoint send_time) {
+        handle_creation(match, response);
+        if (const auto* status = std::get_if<MatchStatus>(&response.body)) {
+          adopt_generated_id(match, status->summary.match_id);
+          handle_status(match, *status, send_time);
+        }
+      });
 }
 
 void MatchTracker::refresh_match(TrackedMatch& match) {

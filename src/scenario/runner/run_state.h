@@ -15,7 +15,7 @@ struct PlacedReplica {
   ReplicaId id = 0;
   int node_index = 0;
   TimePoint first_seen_time;
-  bool is_time_exact = false;  // Its node reported its seed at `first_seen_time`.
+  bool is_time_exact = false;  // Its node reported its initial checkpoint at `first_seen_time`.
 };
 
 // Returns the standbys whose acknowledgement each release needs: the only one, or with a
@@ -67,7 +67,7 @@ struct TrackedMatch {
   bool is_status_stale = false;  // The configuration changed while a request was pending.
   TimePoint end_request_time = kNever;
   bool has_ended_early = false;  // By the rules of the game.
-  std::vector<TimePoint> primary_fault_times{};
+  std::vector<TimePoint> game_crash_times{};
   std::vector<TimePoint> outage_times{};  // Of the faults that disabled a working primary.
   // Of the faults of the only standby, and of those that can make the primary hand over.
   std::vector<TimePoint> stall_fault_times{};

@@ -74,7 +74,8 @@ class ReadCheck {
     }
     const auto witness = std::ranges::find(players_.clients, ClientHistory::kAllTicks,
                                            &ClientHistory::expects_events_through_tick);
-    if (result.phase == MatchPhase::kAborted && witness != players_.clients.end()) {
+    if (result.phase == MatchPhase::kAborted && witness != players_.clients.end() &&
+        !losses_.ids_with_lost_end.contains(players_.match_id)) {
       return fmt::format("is aborted ({}), but {} was told match_ended", result.end_reason,
                          witness->player_id);
     }
@@ -92,7 +93,7 @@ std::map<std::string, ArchiveSummary> find_saved_ends(std::span<const JournalSou
   std::map<std::string, ArchiveSummary> ends;
   for (const JournalSource& disk : disks) {
     for (const ReplicaLog& log : scan_journal(*disk.files).logs) {
-      const std::string& match_id = log.seed.spec.match_id;
+      const std::string& match_id = log.initial_checkpoint.spec.match_id;
       if (!log.is_over || log.get_confirmed_tick() != log.last_tick || ends.contains(match_id)) {
         continue;
       }

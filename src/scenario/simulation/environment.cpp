@@ -1,6 +1,7 @@
 #include "scenario/simulation/environment.h"
 
 #include "common/entropy.h"
+#include "test_support/fault_commands.h"
 
 namespace tickwire {
 namespace {
@@ -27,6 +28,7 @@ SimulationEnvironment::SimulationEnvironment(const GameDefinition& game_definiti
       peer_path{.delay = kLoopbackDelay + from_milliseconds(options.cluster.link_rtt_ms / 2),
                 .jitter = from_milliseconds(options.simulation.link_jitter_ms),
                 .loss_share = options.cluster.link_loss_percent / 100} {
+  install_fault_commands();
   if (options.batch_thread_count > 0) {
     batch_runner.emplace(queue, std::min(peer_path.delay, kMaxBatchWindow),
                          options.batch_thread_count);

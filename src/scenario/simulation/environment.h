@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "journal/journal_writer.h"
+#include "node/directory/node_record_pool.h"
 #include "node/services/node_event.h"
 #include "node/worker/worker.h"
 #include "scenario/scenario.h"
@@ -57,6 +58,7 @@ struct SimulationEnvironment {
   EventQueue queue;
   SimulatedNetwork network;
   SimulatedStore store;
+  NodeRecordPool node_records;
   std::shared_ptr<const Keyring> keyring;
   PathOptions peer_path;
   // Between a node and a player's link model: loopback, as in `scenario run`.

@@ -4,9 +4,15 @@
 
 #include <algorithm>
 
-#include "node/voting/published_record.h"
+#include "node/voting/voter_entry.h"
 
 namespace tickwire {
+
+void InvariantMonitor::handle_disk_loss(int node_index) {
+  for (auto& [key, history] : histories_) {
+    history.nodes_with_end.erase(node_index);
+  }
+}
 
 void InvariantMonitor::handle_journal_record(int node_index, ByteSpan record) {
   const std::optional<JournalRecord> decoded = decode_record(record);
@@ -14,8 +20,12 @@ void InvariantMonitor::handle_journal_record(int node_index, ByteSpan record) {
   if (voter == nullptr) {
     return;
   }
-  if (const Result<PublishedRecord> entry = decode_voter_entry(voter->entry); entry.is_ok()) {
-    check_record(node_index, entry->match_id, entry->revision, entry->config);
+  if (const Result<VoterEntry> entry = decode_voter_entry(voter->entry); entry.is_ok()) {
+    const auto& [match_id, revision, config] = entry->record;
+    check_record(node_index, match_id, revision, config);
+    if (config.phase == MatchPhase::kEnded) {
+      get_history(match_id, config.incarnation).nodes_with_end.insert(node_index);
+    }
   }
 }
 
@@ -91,6 +101,11 @@ void InvariantMonitor::check_record(int node_index, const std::string& match_id,
   }
   IncarnationHistory& history = get_history(match_id, config.incarnation);
   if (config.abort_cause == AbortCause::kQuorumLost) {
+    history.has_lost_end |= history.recovered_record.revision == 0 &&
+                            history.published_phase == MatchPhase::kEnded &&
+                            history.nodes_with_end.empty() && has_store_end_ &&
+                            !has_store_end_(match_id, config.incarnation);
+    history.published_phase = history.has_lost_end ? MatchPhase::kAborted : history.published_phase;
     history.recovered_record = {.config = config, .revision = revision};
     return;
   }

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,10 +17,16 @@ class InvariantMonitor {
  public:
   using RecordHistory = std::map<Revision, MatchConfig>;
   using RecordObserver = std::function<void(const std::string& match_id, const MatchConfig&)>;
+  using EndFinder = std::function<bool(const std::string& match_id, Incarnation incarnation)>;
 
   // `observer` is called from within a worker, with each new record of each incarnation.
   void set_record_observer(RecordObserver observer) { record_observer_ = std::move(observer); }
 
+  // `finder` tells whether the store has a match's `ended` record. See has_lost_end.
+  void set_store_end_finder(EndFinder finder) { has_store_end_ = std::move(finder); }
+
+  // The node's disk has been wiped, or replaced by an older copy.
+  void handle_disk_loss(int node_index);
   void handle_journal_record(int node_index, ByteSpan record);
   void handle_store_request(int node_index, const StoreRequest& request);
   // `match_id` is that of the request.
@@ -32,6 +39,12 @@ class InvariantMonitor {
   [[nodiscard]] MatchRecord get_newest_record(const std::string& match_id) const;
   // Counts those that have had a record.
   [[nodiscard]] std::size_t count_incarnations(const std::string& match_id) const;
+  // True if outcome recovery has aborted the match after its end, when every disk that had the end
+  // had been replaced and the store lacked it too. docs/failure-model.md assumes that this does not
+  // happen, so that change of the outcome is no violation.
+  [[nodiscard]] bool has_lost_end(const std::string& match_id) const {
+    return get_current_history(match_id).has_lost_end;
+  }
   [[nodiscard]] const std::vector<std::string>& get_violations() const { return violations_; }
   [[nodiscard]] std::uint64_t get_checked_record_count() const { return checked_record_count_; }
 
@@ -40,6 +53,8 @@ class InvariantMonitor {
     RecordHistory records;
     MatchRecord recovered_record;
     MatchPhase published_phase = MatchPhase::kRunning;
+    std::set<int> nodes_with_end;  // They have written it, and have kept their disks since.
+    bool has_lost_end = false;
   };
 
   [[nodiscard]] const IncarnationHistory& get_current_history(const std::string& match_id) const;
@@ -54,6 +69,7 @@ class InvariantMonitor {
   std::map<std::pair<std::string, Incarnation>, IncarnationHistory> histories_;
   std::map<std::string, Incarnation> current_incarnations_;
   RecordObserver record_observer_;
+  EndFinder has_store_end_;
   std::vector<std::string> violations_;
   std::uint64_t checked_record_count_ = 0;
 };

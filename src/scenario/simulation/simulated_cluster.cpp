@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "scenario/simulation/random_duration.h"
+#include "transport/relay_address.h"
 
 namespace tickwire {
 namespace {
@@ -105,6 +106,11 @@ ControlResponse SimulatedCluster::call_node(int node_index, ControlRequest reque
 std::unique_ptr<PlayerSocket> SimulatedCluster::open_socket() {
   return std::make_unique<SimulatedPlayerSocket>(
       environment_, Address::from_ipv4(kFirstClientIp + socket_count_++, kClientPort));
+}
+
+std::unique_ptr<PlayerSocket> SimulatedCluster::open_relay_socket() {
+  return std::make_unique<SimulatedPlayerSocket>(
+      environment_, Address::from_ipv4(make_relay_ip(socket_count_++), kClientPort));
 }
 
 std::vector<JournalSource> SimulatedCluster::shut_down() {

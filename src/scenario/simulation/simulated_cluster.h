@@ -51,6 +51,8 @@ class SimulatedCluster {
 
   // Returns a client's socket, with a new address. Destroy it before the cluster.
   std::unique_ptr<PlayerSocket> open_socket();
+  // The same, with an address of the WebSocket gateway.
+  std::unique_ptr<PlayerSocket> open_relay_socket();
 
   // Ends every process cleanly, and returns the disks for the Checker.
   std::vector<JournalSource> shut_down();

@@ -13,7 +13,7 @@ SimulatedControlPlane::SimulatedControlPlane(SimulationEnvironment& environment,
     : SimulatedThread(environment, process, options.endpoint.peer_address) {
   ServiceIo& io = *this;
   service_ = std::make_unique<ControlPlane>(std::move(options), workers, environment.game, io,
-                                            get_local_time());
+                                            get_local_time(), &environment.node_records);
 }
 
 SimulatedControlPlane::~SimulatedControlPlane() {

@@ -75,7 +75,7 @@ std::optional<Result<ByteSpan>> SimulatedGameProcess::poll_response(Duration max
     }
     return std::nullopt;
   }
-  if (fault_) {
+  if (fault_ && fault_ != GameFault::kHang) {
     return make_error(StatusCode::kInternal, "the game's process was ended by {}",
                       fault_ == GameFault::kCrash ? "SIGSEGV" : "SIGKILL");
   }

@@ -32,6 +32,8 @@ class SimulatedGameProcess final : public GameProcess {
 
   // Acts as a SIGKILL.
   void kill();
+  // Acts as a SIGSTOP: no later request is answered.
+  void stop() { fault_ = fault_.value_or(GameFault::kHang); }
 
  private:
   [[nodiscard]] Duration get_delay(const GameRequest& request) const;

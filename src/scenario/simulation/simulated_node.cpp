@@ -272,6 +272,8 @@ void SimulatedNode::start_process() {
 
 void SimulatedNode::kill_games() { std::ranges::for_each(workers_, &SimulatedWorker::kill_games); }
 
+void SimulatedNode::stop_games() { std::ranges::for_each(workers_, &SimulatedWorker::stop_games); }
+
 void SimulatedNode::handle_exit_request() {
   if (!is_running() || !control_plane_->get_service().is_stopped()) {
     return;

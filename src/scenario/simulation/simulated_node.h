@@ -43,6 +43,7 @@ class SimulatedNode {
   // These do nothing to a process that is not running.
   void kill();
   void kill_games();
+  void stop_games();
   void set_keyring(const std::shared_ptr<const Keyring>& keyring);
   void start_cordon();
   void start_drain();

@@ -84,6 +84,12 @@ void SimulatedWorker::kill_games() {
   }
 }
 
+void SimulatedWorker::stop_games() {
+  for (const auto& [id, game] : games_) {
+    game->stop();
+  }
+}
+
 void SimulatedWorker::append_journal_record(ByteSpan record, bool /*is_urgent*/) {
   apply_effect([this, bytes = Bytes(record.begin(), record.end()), time = cpu_time_] {
     environment_.monitor.handle_journal_record(process_.node_index, bytes);

@@ -20,6 +20,7 @@ class SimulatedWorker final : public SimulatedThread<Worker, WorkerIo> {
 
   [[nodiscard]] WorkerId get_id() const { return id_; }
   void kill_games();
+  void stop_games();
 
  private:
   DatagramSink& get_client_sink() override { return client_sink_; }

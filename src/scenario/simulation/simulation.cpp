@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "journal/voter_entries.h"
 #include "match/match_id.h"
 #include "scenario/report/report.h"
 #include "scenario/runner/director.h"
@@ -72,6 +73,8 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
          .record_tick_start_delay = [this](Duration delay) { record_tick_start_delay(delay); }});
     cluster_.get_monitor().set_record_observer(
         std::bind_front(&ScenarioSimulation::forward_record, this));
+    cluster_.get_monitor().set_store_end_finder(
+        std::bind_front(&ScenarioSimulation::has_store_end, this));
     director_timer_.schedule(start_time_);
     if (scenario.cluster.node_count <= kMaxResultCheckNodeCount) {
       deletion_check_.emplace(cluster_, backend_.get_histories());
@@ -121,6 +124,12 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     return scenario_.simulation.game_variant == GameVariant::kMisdeclared;
   }
 
+  bool has_store_end(const std::string& match_id, Incarnation incarnation) {
+    const Result<MatchLookup> lookup =
+        cluster_.get_store().get_data().execute(StoreGetMatch{match_id, incarnation});
+    return !lookup.is_ok() || (lookup->match && lookup->match->record.phase == MatchPhase::kEnded);
+  }
+
   // The cluster runs on, without the director and the players.
   void stop_scenario() {
     is_stopped_ = true;
@@ -162,6 +171,11 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
       backend_.poll_result(match_id);
     }
     cluster_.run_until([this] { return backend_.is_idle(); }, kDrainTimeout);
+    for (const auto& [match_id, match] : players.matches) {
+      if (cluster_.get_monitor().has_lost_end(match_id)) {
+        losses_.ids_with_lost_end.insert(match_id);
+      }
+    }
     std::ranges::move(
         check_backend_reads(backend_.get_histories(), players, cluster_.shut_down(), losses_),
         std::back_inserter(failures));
@@ -227,9 +241,23 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     } else {
       node.kill();
     }
-    if (deletion_check_ &&
-        (action == FaultAction::kKillWipe || action == FaultAction::kKillStale)) {
-      deletion_check_->observe_disk(node_index);
+    if (action == FaultAction::kKillWipe || action == FaultAction::kKillStale) {
+      report_replaced_disk(node_index);
+      if (deletion_check_) {
+        deletion_check_->observe_disk(node_index);
+      }
+    }
+  }
+
+  // An older copy of a disk can still have a match's end.
+  void report_replaced_disk(int node_index) {
+    InvariantMonitor& monitor = cluster_.get_monitor();
+    monitor.handle_disk_loss(node_index);
+    const FileSystem& disk = cluster_.get_node(node_index).get_disk();
+    const VoterEntries entries = VoterEntries::read_entries(disk, *list_segments(disk));
+    for (const auto& [id, entry] : entries.get_entries()) {
+      monitor.handle_journal_record(node_index,
+                                    serialize(JournalRecord{id, VoterEntryRecord{entry}}));
     }
   }
 
@@ -286,6 +314,9 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
   }
 
   Result<std::unique_ptr<PlayerSocket>> open_socket() override { return cluster_.open_socket(); }
+  Result<std::unique_ptr<PlayerSocket>> open_stream(const Address& /*server*/) override {
+    return cluster_.open_relay_socket();
+  }
   EntropySource& get_entropy() override { return entropy_; }
 
   void send_notice(PlayerNotice notice) override {

@@ -17,7 +17,7 @@ struct ChunkLog {
   };
 
   explicit ChunkLog(const CodecPlan& plan)
-      : formats(plan), tables(plan.types.size() * kTablesPerType) {}
+      : formats(plan), tables(plan.types.size() * kTablesPerType), floors(plan.types.size()) {}
 
   // Leaves only a boundary at `tick`.
   void restart_at(Tick tick);
@@ -38,6 +38,7 @@ struct ChunkLog {
   std::vector<std::int32_t> residuals;
   RecordFormats formats;
   std::vector<RecordTable> tables;
+  std::vector<Floor> floors;  // By type.
   ChunkModel model;
 };
 

@@ -30,10 +30,13 @@ class ChunkReader {
     load_previous_residuals();
     for (const TypePlan& type : plan_.types) {
       advance_objects(type, age_, target_.view);
-      read_membership(type, log_.model.types[type.id.index]);
-      read_updates(type, log_.model.types[type.id.index]);
     }
-    const ConstMaskSpan added = std::span(added_).first(plan_.block_count);
+    const MaskSpan added = std::span(added_).first(plan_.block_count);
+    read_members(ChunkModel::kAdditions, get_all_indices(plan_), added);
+    if (age_ != 0) {
+      read_removals(added);
+      read_updates();
+    }
     for_each_bit(added, [&](std::size_t index) { read_addition(index); });
     std::ranges::transform(alive_, added, alive_.begin(), std::bit_or());
     log_.boundaries.push_back({end_tick_, byte_end, log_.additions.size(), table_size, is_skipped});
@@ -52,6 +55,7 @@ class ChunkReader {
     if (reader_.read_flag(kRestartProbability)) {
       log_.model.reset(plan_.types.size(), plan_.block_count);
       log_.residuals.clear();
+      std::ranges::fill(log_.floors, std::nullopt);
       for (RecordTable& table : log_.tables) {
         table.clear();
       }
@@ -80,9 +84,13 @@ class ChunkReader {
     for (std::size_t count = 0; reader_.is_ok() && reader_.read_flag(kTableProbability); ++count) {
       const std::size_t index =
           reader_.read_bits(static_cast<unsigned>(std::bit_width(table_count)));
-      if (index >= table_count || count == table_count) {
+      if (index > table_count || count > table_count) {
         reader_.fail();
         return;
+      }
+      if (index == table_count) {
+        read_floors();
+        continue;
       }
       read_table(
           reader_,
@@ -90,6 +98,16 @@ class ChunkReader {
           log_.tables[index]);
     }
     add_usage(&BitUsage::codebook_bits, start);
+  }
+
+  void read_floors() {
+    for (const TypePlan& type : plan_.types) {
+      Floor& floor = log_.floors[type.id.index];
+      floor.reset();
+      if (type.falling_motion && reader_.read_bits(1) != 0) {
+        floor = static_cast<std::int32_t>(decode_zigzag(reader_.read_number()));
+      }
+    }
   }
 
   void read_late_despawns() {
@@ -106,59 +124,58 @@ class ChunkReader {
   }
 
   // Leaves the kept objects in the view.
-  void read_membership(const TypePlan& type, ChunkModel::TypeModel& model) {
-    const MaskSpan alive = get_blocks(alive_, type.range);
-    const MaskSpan added = get_blocks(MaskSpan(added_), type.range);
-    const MaskSpan members = std::span(members_).first(alive.size());
-    if (!reader_.read_flag(model.has_membership_changes)) {
-      std::ranges::fill(added, 0);
-      return;
+  void read_removals(ConstMaskSpan added) {
+    const MaskSpan members = std::span(members_).first(alive_.size());
+    for (std::size_t block = 0; block < alive_.size(); ++block) {
+      alive_[block] &= ~added[block];
     }
-    read_members(model.additions, get_all_slots(type.range), added);
-    for (std::size_t block = 0; block < alive.size(); ++block) {
-      alive[block] &= ~added[block];
-    }
-    read_members(model.removals, alive, members);
-    std::ranges::transform(alive, members, alive.begin(), std::bit_xor());
-    for_each_bit(members, [&](std::size_t slot) {
-      remove_object(type, slot, reader_.read_flag(model.is_despawned));
+    read_members(ChunkModel::kRemovals, alive_, members);
+    std::ranges::transform(alive_, members, alive_.begin(), std::bit_xor());
+    for_each_bit(members, [&](std::size_t index) {
+      const TypePlan& type = plan_.get_type_at(index);
+      remove_object(type, index - type.range.first_index,
+                    reader_.read_flag(log_.model.types[type.id.index].is_despawned));
     });
   }
 
-  void read_updates(const TypePlan& type, ChunkModel::TypeModel& model) {
-    const std::size_t value_count =
-        log_.formats.get_format(type, RecordClass::kChained).values.size();
-    const MaskSpan updated = get_blocks(MaskSpan(log_.model.updated), type.range);
-    if (age_ == 0 || value_count == 0 || !reader_.read_flag(model.has_updates)) {
-      std::ranges::fill(updated, 0);
+  void read_updates() {
+    const MaskSpan updated = log_.model.updated;
+    const MaskSpan members = std::span(members_).first(alive_.size());
+    const MaskSpan candidates = std::span(candidates_).first(alive_.size());
+    for (std::size_t block = 0; block < alive_.size(); ++block) {
+      candidates[block] =
+          alive_[block] & std::exchange(updated[block], 0) & (age_ == 1 ? ~std::uint64_t{0} : 0);
+    }
+    read_members(ChunkModel::kFollowUps, candidates, members);
+    for_each_bit(members, [&](std::size_t index) {
+      read_update(index, RecordClass::kFollowUp,
+                  &target_.scratch.previous_residuals[target_.scratch.residual_offsets[index]]);
+    });
+    std::ranges::transform(candidates, alive_, candidates.begin(), std::bit_xor());
+    read_members(ChunkModel::select_update_kind(age_), candidates, members);
+    const MaskSpan landed = std::span(landed_).first(alive_.size());
+    select_landed_objects(plan_, log_.formats, log_.floors, target_.view, nullptr, landed);
+    for (std::size_t block = 0; block < alive_.size(); ++block) {
+      members[block] ^= candidates[block] & landed[block];
+    }
+    for_each_bit(members,
+                 [&](std::size_t index) { read_update(index, RecordClass::kChained, nullptr); });
+  }
+
+  void read_update(std::size_t index, RecordClass record_class, const std::int32_t* previous) {
+    const TypePlan& type = plan_.get_type_at(index);
+    const std::size_t value_count = log_.formats.get_format(type, record_class).values.size();
+    if (value_count == 0) [[unlikely]] {
+      reader_.fail();
       return;
     }
-    const ConstMaskSpan kept = get_blocks(alive_, type.range);
-    const MaskSpan members = std::span(members_).first(kept.size());
-    const MaskSpan candidates = std::span(candidates_).first(kept.size());
-    for (std::size_t block = 0; block < kept.size(); ++block) {
-      candidates[block] =
-          kept[block] & std::exchange(updated[block], 0) & (age_ == 1 ? ~std::uint64_t{0} : 0);
-    }
-    for (const RecordClass record_class : {RecordClass::kFollowUp, RecordClass::kChained}) {
-      const bool is_follow_up = record_class == RecordClass::kFollowUp;
-      read_members(is_follow_up ? model.follow_ups : model.updates, candidates, members);
-      for_each_bit(members, [&](std::size_t slot) {
-        const std::size_t index = type.range.first_index + slot;
-        records_.apply_update(
-            type, record_class, age_, slot,
-            is_follow_up
-                ? &target_.scratch.previous_residuals[target_.scratch.residual_offsets[index]]
-                : nullptr);
-        if (age_ == 1) {
-          set_bit(updated, slot);
-          log_.residuals.push_back(static_cast<std::int32_t>(index));
-          for (std::size_t value = 0; value < value_count; ++value) {
-            log_.residuals.push_back(records_.get_residual(value));
-          }
-        }
-      });
-      std::ranges::transform(candidates, kept, candidates.begin(), std::bit_xor());
+    records_.apply_update(type, record_class, age_, index - type.range.first_index, previous);
+    if (age_ == 1) {
+      set_bit(log_.model.updated, index);
+      log_.residuals.push_back(static_cast<std::int32_t>(index));
+      for (std::size_t value = 0; value < value_count; ++value) {
+        log_.residuals.push_back(records_.get_residual(value));
+      }
     }
   }
 
@@ -175,9 +192,9 @@ class ChunkReader {
     }
   }
 
-  void read_members(SubsetModel& model, ConstMaskSpan set, MaskSpan members) {
+  void read_members(ChunkModel::SubsetKind kind, ConstMaskSpan set, MaskSpan members) {
     const double start = count_bits();
-    read_subset(reader_, model, set, members);
+    read_subset(reader_, plan_, log_.model.subsets[kind], std::max<Word>(age_, 1), set, members);
     add_usage(&BitUsage::index_bits, start);
   }
 
@@ -201,7 +218,7 @@ class ChunkReader {
     LifetimeChanges& notes = target_.notes;
     notes.departed.reset(index);
     const bool is_new = age_ != 0 && reader_.read_flag(model.is_new);
-    Word spawn_age = is_new ? reader_.read_bits(get_spawn_age_bits(age_)) : 0;
+    Word spawn_age = is_new && age_ > 1 ? reader_.read_bits(get_spawn_age_bits(age_)) : 0;
     const bool is_anchored = is_new && reader_.read_flag(model.is_anchored);
     const bool is_recent = !is_new && age_ != 0 && reader_.read_flag(model.is_recent);
     spawn_age += is_recent ? age_ + reader_.read_number(kMaxBaselineAge) : 0;
@@ -212,7 +229,7 @@ class ChunkReader {
     }
     std::uint16_t& generation = WorldAccess::get_generations(target_.view)[index];
     const bool is_successor =
-        age_ == 1 && is_new && generation != 0 && reader_.read_flag(model.generations.is_successor);
+        is_new && generation != 0 && reader_.read_flag(model.generations.is_successor);
     generation = is_successor ? static_cast<std::uint16_t>(generation + 1)
                               : model.generations.read_generation(reader_);
     if (generation == 0 || slot >= type.range.capacity) {
@@ -254,6 +271,7 @@ class ChunkReader {
   std::array<std::uint64_t, kMaxBlockCount> added_;
   std::array<std::uint64_t, kMaxBlockCount> members_;
   std::array<std::uint64_t, kMaxBlockCount> candidates_;
+  std::array<std::uint64_t, kMaxBlockCount> landed_;
 };
 
 }  // namespace

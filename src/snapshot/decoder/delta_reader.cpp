@@ -114,31 +114,54 @@ void read_private_columns(BitReader& reader, const PayloadTarget& target) {
   }
 }
 
+// Removes the objects that have no record from `objects`.
+void read_direct_subset(RangeReader& reader, const CodecPlan& plan, MaskSpan objects) {
+  std::array<bool, kMaxTypeCount> is_inverted{};
+  for (const TypePlan& type : plan.types) {
+    is_inverted[type.id.index] =
+        !is_empty(get_blocks(objects, type.range)) && reader.read_bits(1) != 0;
+  }
+  std::array<std::uint64_t, kMaxBlockCount> listed;
+  read_explicit_subset(reader, plan, objects, std::span(listed).first(objects.size()));
+  for (std::size_t block = 0; block < objects.size(); ++block) {
+    objects[block] =
+        listed[block] ^ (is_inverted[plan.layout->block_types[block].index] ? objects[block] : 0);
+  }
+}
+
+// Overwrites `kept`.
 void read_direct_section(RangeReader& reader, const PayloadTarget& target, Tick baseline,
-                         ConstMaskSpan kept) {
+                         MaskSpan kept) {
   const ChunkLog& log = target.log;
   RecordReader records(reader, log.formats, log.tables, target.view, target.usage, 1);
-  std::array<std::uint64_t, kMaxBlockCount> buffer;
+  bool has_direct_columns = false;
   for (const TypePlan& type : target.plan.types) {
     if (log.formats.get_direct_columns(type) == 0) {
-      continue;
+      std::ranges::fill(get_blocks(kept, type.range), 0);
+    } else {
+      has_direct_columns = has_direct_columns || type.range.stride != 0;
     }
-    const MaskSpan members = std::span(buffer).first(type.range.stride / 64);
-    SubsetModel model = kDirectSubsetModel;
-    const double start = target.usage != nullptr ? reader.count_bits() : 0;
-    read_subset(reader, model, get_blocks(kept, type.range), members);
-    if (target.usage != nullptr) {
-      target.usage->index_bits += reader.count_bits() - start;
-    }
-    const auto age = static_cast<Word>(target.view.get_tick() - baseline);
-    for_each_bit(members, [&](std::size_t slot) {
-      records.apply_update(type, RecordClass::kDirect, age, slot);
+  }
+  if (!has_direct_columns) {
+    return;
+  }
+  const double start = target.usage != nullptr ? reader.count_bits() : 0;
+  if (reader.read_flag(kDirectSubsetProbability)) {
+    read_direct_subset(reader, target.plan, kept);
+  }
+  if (target.usage != nullptr) {
+    target.usage->index_bits += reader.count_bits() - start;
+  }
+  const auto baseline_age = static_cast<Word>(target.view.get_tick() - baseline);
+  for (const TypePlan& type : target.plan.types) {
+    for_each_bit(get_blocks(kept, type.range), [&](std::size_t slot) {
+      records.apply_update(type, RecordClass::kDirect, baseline_age, slot);
     });
   }
   FlagModel is_updated;
-  std::ranges::copy(target.view.get_alive_mask().get_words(), buffer.begin());
+  std::ranges::copy(target.view.get_alive_mask().get_words(), kept.begin());
   remove_additions(
-      target, baseline, buffer,
+      target, baseline, kept,
       [&](const TypePlan& type, std::size_t slot, Word age, const std::int32_t*) {
         if (age != 0 && log.formats.get_direct_columns(type) != 0 && reader.read_flag(is_updated)) {
           records.apply_update(type, RecordClass::kDirect, age, slot);
@@ -171,7 +194,8 @@ bool apply_delta_sections(ByteSpan input, PlayerIndex viewer, const World* basel
   }
   RangeReader reader(input.subspan((bits.get_bit_count() + 7) / 8));
   if (baseline != nullptr) {
-    read_direct_section(reader, target, baseline->get_tick(), kept);
+    read_direct_section(reader, target, baseline->get_tick(),
+                        std::span(kept).first(target.plan.block_count));
   }
   return reader.is_complete();
 }

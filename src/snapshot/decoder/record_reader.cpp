@@ -1,38 +1,79 @@
 #include "snapshot/decoder/record_reader.h"
 
+#include <numeric>
+
 #include "world/world_access.h"
 
 namespace tickwire {
 namespace {
+
+// Returns how many of the `Count` tokens from `first_token` on end at or before `position`.
+// Compilers vectorize this loop.
+template <std::size_t Count>
+HWY_INLINE unsigned count_lower_tokens(const Curve& curve, Distribution distribution,
+                                       unsigned first_token, Word position) {
+  static constexpr auto kOffsets = [] {
+    std::array<std::int16_t, Count> offsets{};
+    std::iota(offsets.begin(), offsets.end(), std::int16_t{0});
+    return offsets;
+  }();
+  static_assert(kFrequencyBits == 15);
+  const auto doubled_share = static_cast<std::uint16_t>(2 * distribution.get_curve_share());
+  const auto limit =
+      static_cast<std::int16_t>(position - distribution.zero_frequency - first_token);
+  const std::uint16_t* const shares = &curve[first_token + 1];
+  std::uint16_t count = 0;
+  HWY_UNROLL(1)
+  for (std::size_t index = 0; index < Count; ++index) {
+    const auto units = static_cast<std::uint16_t>(Word{shares[index]} * doubled_share >> 16);
+    count += static_cast<std::int16_t>(units + kOffsets[index]) <= limit ? 1 : 0;
+  }
+  return count;
+}
+
+// Returns the token that has the unit `position`, or kTokenCount if there is none.
+HWY_INLINE unsigned find_token(const CurveTable& curves, Distribution distribution, Word position) {
+  // Nearly all tokens are in this window around the scale of the curve.
+  constexpr unsigned kWindowSize = 16;
+  const unsigned first_token =
+      std::min(std::max(distribution.curve / kShapeCount, 10U) - 10, kTokenCount - kWindowSize);
+  const Curve& curve = curves[distribution.curve];
+  const unsigned count =
+      count_lower_tokens<kWindowSize>(curve, distribution, first_token, position);
+  if (count == kWindowSize || (first_token != 0 && count == 0)) [[unlikely]] {
+    return count_lower_tokens<kTokenCount>(curve, distribution, 0, position);
+  }
+  return first_token + count;
+}
 
 // Reads the symbols that the encoder has multiplied out into the intervals of one record.
 class IntervalReader {
  public:
   explicit IntervalReader(RangeReader& reader) : reader_(reader), offset_(reader.peek_point()) {}
 
-  std::int32_t read_error(const CurveTable& curves, Distribution distribution) {
-    const Word position = peek_unit(kFrequencyBits);
-    unsigned token = 0;
-    if (position >= distribution.zero_frequency) {
-      for (unsigned step = (kTokenCount + 1) / 2; step > 0; step /= 2) {
-        token += position >= distribution.get_token_end(curves, token + step - 1) ? step : 0;
-      }
-      if (token == kTokenCount) [[unlikely]] {
-        reader_.fail();
-        token = 0;
-      }
+  HWY_INLINE std::int32_t read_error(const CurveTable& curves, Distribution distribution) {
+    start_symbol(kFrequencyBits);
+    // A likely zero is found without a division. For other values a branch would cost more.
+    if (distribution.zero_frequency > 1U << kFrequencyBits >> 1 &&
+        offset_ < unit_ * distribution.zero_frequency) {
+      skip_units(0, distribution.zero_frequency);
+      return 0;
+    }
+    unsigned token = find_token(curves, distribution, peek_unit(kFrequencyBits));
+    if (token >= kTokenCount) [[unlikely]] {
+      reader_.fail();
+      token = 0;
     }
     const Word start = distribution.get_token_start(curves, token);
     skip_units(start, distribution.get_token_end(curves, token) - start);
-    if (token == 0) {
-      return 0;
-    }
     const Word raw_bits = read_bits(get_raw_bits(token));
-    const Word magnitude = get_first_magnitude(token) + raw_bits / 2;
-    return static_cast<std::int32_t>(raw_bits % 2 != 0 ? 0 - magnitude : magnitude);
+    const Word sign_mask = 0 - raw_bits % 2;
+    return static_cast<std::int32_t>(((get_first_magnitude(token) + raw_bits / 2) ^ sign_mask) -
+                                     sign_mask);
   }
 
-  Word read_bits(unsigned bit_count) {
+  HWY_INLINE Word read_bits(unsigned bit_count) {
+    start_symbol(bit_count);
     const Word value = peek_unit(bit_count);
     skip_units(value, 1);
     return value;
@@ -45,12 +86,19 @@ class IntervalReader {
   }
 
  private:
-  Word peek_unit(unsigned bit_count) {
+  HWY_INLINE void start_symbol(unsigned bit_count) {
     if (!can_extend_interval(interval_.width, bit_count)) [[unlikely]] {
-      reader_.skip_interval(std::exchange(interval_, {}));
-      offset_ = reader_.peek_point();
+      offset_ = start_piece(reader_, std::exchange(interval_, kWholeInterval));
     }
     unit_ = interval_.width >> bit_count;
+  }
+
+  HWY_NOINLINE static std::uint64_t start_piece(RangeReader& reader, Interval complete) {
+    reader.skip_interval(complete);
+    return reader.peek_point();
+  }
+
+  [[nodiscard]] Word peek_unit(unsigned bit_count) const {
     // If the input is malformed, `skip_interval` notices that the point is outside.
     return static_cast<Word>(std::min(offset_ / unit_, make_low_mask(bit_count)));
   }
@@ -63,7 +111,7 @@ class IntervalReader {
   RangeReader& reader_;
   std::uint64_t offset_;  // Of the point, from the low end of `interval_`.
   std::uint64_t unit_ = 0;
-  Interval interval_;
+  Interval interval_ = kWholeInterval;
 };
 
 constexpr RecordKind to_record_kind(RecordClass record_class) {
@@ -93,10 +141,10 @@ void RecordReader::read_values(const TypePlan& type, RecordClass record_class,
     const Word target = static_cast<Word>(intervals.read_error(curves_, leaf.distribution)) +
                         leaf.predict(get_magnitude(regressor));
     const bool is_negative = model.has_raw_sign() ? intervals.read_bits(1) != 0 : regressor < 0;
+    const Word sign_mask = 0 - Word{is_negative};
     const Word origin = model.has_raw_sign() ? static_cast<Word>(*row.get_predictions(index)) : 0;
     const ValueFormat& value = format.values[index];
-    *row.get_residuals(index) =
-        extend_sign((is_negative ? 0 - target : target) - origin, value.mask);
+    *row.get_residuals(index) = extend_sign((target ^ sign_mask) - sign_mask - origin, value.mask);
     if (usage_ != nullptr) [[unlikely]] {
       const double start = std::exchange(bit_count, intervals.count_bits());
       usage_->add_bits(type, value.column, to_record_kind(record_class),

@@ -77,7 +77,7 @@ const RecordTable& AdaptiveTables::prepare_table(std::size_t index, const Record
   // The budget only falls within a tick, so no earlier batch of this tick has used the defaults.
   if (entry.table.empty() && rough_fit_budget_ > 0) {
     rough_fit_budget_ -= std::max(entry.row_count, kMinTargetRowCount);
-    const RecordSample sample = load_sample(index);
+    const RecordSample sample = get_sample(index);
     for (std::size_t value = 0; value < format.values.size(); ++value) {
       entry.table.push_back(fit_value(sample, value).model);
     }
@@ -103,6 +103,7 @@ void AdaptiveTables::discard_update_tables(const TypePlan& type) {
     entries_[index] = {};
     versions_[index] = 0;
   }
+  ++change_count_;
 }
 
 const RecordFormat& AdaptiveTables::get_format(std::size_t index) const {
@@ -113,9 +114,10 @@ void AdaptiveTables::add_rows(std::size_t index, const RecordRows& rows,
                               const std::uint16_t* slots) {
   Entry& entry = entries_[index];
   const RecordFormat& format = get_format(index);
-  const std::size_t word_count = count_row_words(format);
+  const std::size_t array_count = count_row_words(format);
   const std::size_t max_count = get_max_row_count(format);
-  entry.sample.reserve(max_count * word_count);
+  const std::size_t stride = max_count + kSamplePadding;
+  std::int32_t* const sample = entry.sample.reserve(array_count * stride);
   // A chained record of a greater age stands for that many ticks.
   const std::size_t tick_count =
       get_table_class(index) == RecordClass::kChained ? static_cast<Word>(*rows.get_ages()) : 1;
@@ -123,28 +125,33 @@ void AdaptiveTables::add_rows(std::size_t index, const RecordRows& rows,
   const std::size_t count =
       std::min({rows.row_count, entry.table.empty() ? early_count : kMaxRowsPerBatch * tick_count,
                 max_count - entry.row_count});
-  for (std::size_t step = 0; step < count; ++step, ++entry.row_count) {
-    const std::size_t row = (step * rows.row_count / count + *tick_) % rows.row_count;
-    for (std::size_t array = 0; array + 1 < word_count; ++array) {
-      entry.sample.push_back(rows.words[array * rows.stride + row]);
-    }
-    entry.sample.push_back(slots[row]);
+  std::array<std::uint16_t, kMaxSampleRowCount> selected;
+  const auto row_count = static_cast<std::uint32_t>(rows.row_count);
+  const auto offset = static_cast<std::uint32_t>(*tick_ % row_count);
+  std::int32_t* output = sample + entry.row_count;
+  for (std::uint32_t step = 0; step < count; ++step) {
+    const std::uint32_t row = step * row_count / static_cast<std::uint32_t>(count) + offset;
+    selected[step] = static_cast<std::uint16_t>(row < row_count ? row : row - row_count);
+    output[(array_count - 1) * stride + step] = slots[selected[step]];
   }
+  std::fill_n(output + (array_count - 1) * stride + count, kSamplePadding, 0);
+  for (std::size_t array = 0; array + 1 < array_count; ++array, output += stride) {
+    const std::int32_t* const input = rows.words + array * rows.stride;
+    for (std::size_t step = 0; step < count; ++step) {
+      output[step] = input[selected[step]];
+    }
+    std::fill_n(output + count, kSamplePadding, 0);
+  }
+  entry.row_count += static_cast<std::uint32_t>(count);
 }
 
-RecordSample AdaptiveTables::load_sample(std::size_t index) const {
-  thread_local std::vector<std::int32_t> words(kMaxSampleWordCount);
-  const Entry& entry = entries_[index];
+RecordSample AdaptiveTables::get_sample(std::size_t index) {
+  Entry& entry = entries_[index];
   const RecordFormat& format = get_format(index);
-  const std::size_t word_count = count_row_words(format);
-  const std::size_t row_count = entry.row_count;
-  std::int32_t* const output = words.data();
-  for (std::size_t array = 0; array < word_count; ++array) {
-    for (std::size_t row = 0; row < row_count; ++row) {
-      output[array * row_count + row] = entry.sample[row * word_count + array];
-    }
-  }
-  return {format, {output, row_count, row_count}, output + (word_count - 1) * row_count};
+  const std::size_t stride = get_max_row_count(format) + kSamplePadding;
+  std::int32_t* const sample = entry.sample.get_data();
+  return {
+      format, {sample, stride, entry.row_count}, sample + (count_row_words(format) - 1) * stride};
 }
 
 void AdaptiveTables::fit_next_value() {
@@ -157,7 +164,7 @@ void AdaptiveTables::fit_next_value() {
   }
   const std::size_t index = queue_.front();
   const Entry& entry = entries_[index];
-  const RecordSample sample = load_sample(index);
+  const RecordSample sample = get_sample(index);
   const std::size_t value = draft_.size();
   if (value == 0) {
     old_bit_count_ = new_bit_count_ = 0;
@@ -191,11 +198,19 @@ void AdaptiveTables::finish_fit(std::size_t index) {
                                  kMinPauseTicks, kMaxPauseTicks);
   entry.sampling_tick = *tick_ + entry.pause_ticks;
   entry.row_count = 0;
-  entry.sample.clear();
 }
 
 void AdaptiveTables::advance_version(std::size_t index) {
+  Entry& entry = entries_[index];
+  entry.serialized.bytes.clear();
+  entry.serialized.bytes.reserve((entry.table.size() + 1) * kMaxValueModelBytes);
+  BitWriter writer(entry.serialized.bytes);
+  write_table(writer, entry.table);
+  entry.serialized.bit_count = static_cast<std::uint32_t>(writer.get_bit_count());
+  writer.write_bits(0, 32);
+  writer.finish();
   versions_[index] = static_cast<std::uint16_t>(versions_[index] % UINT16_MAX + 1);
+  ++change_count_;
 }
 
 }  // namespace tickwire

@@ -2,8 +2,15 @@
 #pragma once
 
 #include "snapshot/encoder/model_fitter.h"
+#include "snapshot/kernels/scratch_memory.h"
 
 namespace tickwire {
+
+// The output of `write_table`.
+struct SerializedTable {
+  Bytes bytes;  // Padded to whole words.
+  Word bit_count = 0;
+};
 
 // A table gets a rough fit when it is first used. It is then fitted to growing samples of the
 // records that it encodes, and at growing intervals for as long as that gains little.
@@ -27,25 +34,30 @@ class AdaptiveTables {
   [[nodiscard]] const RecordTable& get_table(std::size_t index) const {
     return entries_[index].table;
   }
+  [[nodiscard]] const SerializedTable& get_serialized_table(std::size_t index) const {
+    return entries_[index].serialized;
+  }
   // By table: 0 while it is empty, and another number after each change.
   [[nodiscard]] std::span<const std::uint16_t> get_versions() const { return versions_; }
+  // Grows whenever a version changes.
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
 
  private:
   struct Entry {
     RecordTable table;
+    SerializedTable serialized;
     Tick sampling_tick = 0;  // Rows are sampled from this tick on, until there are enough.
     std::uint32_t pause_ticks = 0;
     std::uint32_t row_count = 0;
     std::uint32_t target_row_count = 0;
     std::size_t waiting_row_count = 0;  // Encoded since it was queued.
     bool is_queued = false;
-    std::vector<std::int32_t> sample;  // By row: the arrays of RecordRows, and then the slot.
+    UninitializedBuffer<std::int32_t> sample;  // The arrays of RecordRows, and then the slots.
   };
 
   [[nodiscard]] const RecordFormat& get_format(std::size_t index) const;
   void add_rows(std::size_t index, const RecordRows& rows, const std::uint16_t* slots);
-  // The result is valid until the thread's next call.
-  [[nodiscard]] RecordSample load_sample(std::size_t index) const;
+  [[nodiscard]] RecordSample get_sample(std::size_t index);
   void fit_next_value();
   void finish_fit(std::size_t index);
   void advance_version(std::size_t index);
@@ -54,6 +66,7 @@ class AdaptiveTables {
   const RecordFormats& formats_;
   std::vector<Entry> entries_;
   std::vector<std::uint16_t> versions_;
+  std::uint64_t change_count_ = 0;
   bool is_takeover_ = false;
   std::optional<Tick> tick_;
   std::int64_t rough_fit_budget_ = 0;   // In this tick.

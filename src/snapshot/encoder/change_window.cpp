@@ -95,7 +95,8 @@ void ChangeWindow::start_tick(const TickHistory& history) {
   age_ = scanned_age_ = 0;
   reset_residuals(layout);
   grow_to(old_generations_, layout.index_count);
-  grow_to(replaced_, (kMaxBaselineAge + 1) * block_count_);
+  grow_to(previous_spawn_ages_, layout.index_count);
+  grow_to(replaced_, (kMaxBaselineAge + 1) * block_count_ + kMaskPadding);
   for (std::size_t section = 0; section < changes_.size(); ++section) {
     std::fill_n(changes_[section].begin(), get_mask_size(plan, section), 0);
   }
@@ -130,15 +131,29 @@ void ChangeWindow::scan_ticks(std::size_t age) {
     const auto scanned_age = static_cast<std::uint8_t>(scanned_age_);
     for (const std::uint64_t entry : record[kOldIdentities]) {
       const auto [index, generation, was_alive] = std::bit_cast<OldIdentity>(entry);
-      if (scanned_age == 0) {
+      if (spawn_ages[index] == UINT8_MAX) [[likely]] {
+        spawn_ages[index] = scanned_age;
         old_generations_[index] = generation;
+        previous_spawn_ages_[index] = UINT8_MAX;
+      } else {
+        previous_spawn_ages_[index] = std::min(previous_spawn_ages_[index], scanned_age);
       }
-      spawn_ages[index] = std::min(spawn_ages[index], scanned_age);
       set_bit(replaced, index);
     }
     std::ranges::transform(record[kPrivateChanges], scanned_private_changes_,
                            scanned_private_changes_.begin(), std::bit_or());
   }
+}
+
+std::uint16_t ChangeWindow::search_old_generation(std::size_t index, std::size_t age) const {
+  while (age-- > previous_spawn_ages_[index]) {
+    for (const std::uint64_t entry : history_->get_log().get_record(age)[kOldIdentities]) {
+      if (const auto identity = std::bit_cast<OldIdentity>(entry); identity.index == index) {
+        return identity.generation;
+      }
+    }
+  }
+  return old_generations_[index];
 }
 
 void ChangeWindow::add_record(const TickRecord& record) {

@@ -43,15 +43,16 @@ class ChangeWindow {
   // By object index: the age of the newest scanned tick with a spawn or despawn at it, and
   // otherwise a number above every age.
   [[nodiscard]] std::span<const std::uint8_t> get_spawn_ages() const { return spawn_ages_; }
-  // The generation before the newest tick, of an index whose spawn age is 0.
-  [[nodiscard]] std::uint16_t get_old_generation(std::size_t index) const {
-    return old_generations_[index];
+  // For an index whose spawn age is below `age`: its generation `age` scanned ticks ago.
+  [[nodiscard]] std::uint16_t find_old_generation(std::size_t index, std::size_t age) const {
+    return age == 1 ? old_generations_[index] : search_old_generation(index, age);
   }
   [[nodiscard]] ConstMaskSpan get_scanned_private_changes() const {
     return std::span(scanned_private_changes_).first(block_count_);
   }
 
  private:
+  [[nodiscard]] std::uint16_t search_old_generation(std::size_t index, std::size_t age) const;
   void reset_residuals(const WorldLayout& layout);
   void add_record(const TickRecord& record);
 
@@ -66,7 +67,8 @@ class ChangeWindow {
   std::size_t scanned_age_ = 0;
   std::vector<std::uint64_t> replaced_;  // One mask per age.
   std::vector<std::uint8_t> spawn_ages_;
-  std::vector<std::uint16_t> old_generations_;
+  std::vector<std::uint16_t> old_generations_;     // Before the newest spawn or despawn.
+  std::vector<std::uint8_t> previous_spawn_ages_;  // Of the one before it, if there is a newest.
   MaskBuffer scanned_private_changes_;
 };
 

@@ -41,7 +41,7 @@ struct ViewLists {
   Bytes viewer_sections;
 };
 
-// All masks are followed by kMaskPadding readable words.
+// All masks are followed by kMaskPadding readable words, and may be written in whole vectors.
 struct ClientView {
   std::size_t request_index = 0;
   PlayerIndex viewer = 0;

@@ -35,7 +35,7 @@ struct Workspace {
       ++positions[tick - request.baseline.value_or(tick) + 1];
     }
     std::partial_sum(positions.begin(), positions.end(), positions.begin());
-    const std::size_t stride = plan.block_count / 8 * 8 + 8;
+    const std::size_t stride = (plan.block_count + kMaskPadding - 1) / kMaskPadding * kMaskPadding;
     grow_to(masks, kMasksPerView * stride * requests.size() + kMaskPadding);
     views.resize(requests.size());
     for (std::size_t index = 0; index < requests.size(); ++index) {
@@ -85,6 +85,7 @@ struct Workspace {
   ChangeWindow window;
   ObjectHashes hashes;
   SharedRecords records;
+  std::vector<PayloadRequest> payload_requests;
   WriterScratch writer;
 };
 
@@ -100,8 +101,10 @@ struct SnapshotEncoder::State {
       : epoch(history.get_epoch()),
         division(history.get_plan()),
         classifier(history),
+        floor_finder(history),
         tables(history.get_plan(), division.formats),
         planner(history, division) {
+    division.direct_blocks.reserve(history.get_plan().block_count);
     if (previous_division.empty()) {
       return;
     }
@@ -119,6 +122,12 @@ struct SnapshotEncoder::State {
     if (division.formats.set_direct_columns(type, columns)) {
       std::ranges::fill(get_blocks(MaskSpan(division.direct_objects), type.range),
                         columns != 0 ? ~std::uint64_t{0} : 0);
+      division.direct_blocks.clear();
+      for (std::size_t block = 0; block < division.direct_objects.size(); ++block) {
+        if (division.direct_objects[block] != 0) {
+          division.direct_blocks.push_back(static_cast<std::uint16_t>(block));
+        }
+      }
     }
   }
 
@@ -150,6 +159,7 @@ struct SnapshotEncoder::State {
   std::uint64_t epoch;
   ColumnDivision division;
   ColumnClassifier classifier;
+  FloorFinder floor_finder;
   AdaptiveTables tables;
   ViewPlanner planner;
 };
@@ -181,11 +191,13 @@ void SnapshotEncoder::encode(std::span<SnapshotRequest> requests, Bytes& output)
   SharedRecords& records = workspace.records;
 
   state_->update_division(history_, workspace, division_);
+  state_->floor_finder.sample_tick(state_->division.formats, window);
   state_->planner.select_objects(views, workspace.selector);
   state_->tables.start_tick(world.get_tick());
   window.start_tick(history_);
   window.scan_ticks(views.back().age);
-  records.start_tick(history_, state_->division.formats, window, state_->tables);
+  records.start_tick(history_, state_->division.formats, state_->floor_finder.get_floors(), window,
+                     state_->tables);
   for (ClientView& view : views) {
     state_->planner.plan_view(view, requests[view.request_index], window, workspace.lists);
     records.add_view(view, workspace.lists);
@@ -193,18 +205,13 @@ void SnapshotEncoder::encode(std::span<SnapshotRequest> requests, Bytes& output)
   workspace.hashes.sum_views(plan, world, window.get_scanned_private_changes(), views);
   workspace.encode_records(history_);
 
-  views.front().stream->prefetch_for_write();
+  workspace.payload_requests.clear();
   for (const ClientView& view : views) {
-    if (&view != &views.back()) {
-      (&view)[1].stream->prefetch_for_write();
-    }
-    SnapshotRequest& request = requests[view.request_index];
-    request.offset = output.size();
-    write_payload({plan, world, window, state_->division, state_->tables, records, workspace.lists,
-                   view, request},
-                  workspace.writer, output);
-    request.size = output.size() - request.offset;
+    workspace.payload_requests.push_back({plan, world, window, state_->division,
+                                          state_->floor_finder, state_->tables, records,
+                                          workspace.lists, view, requests[view.request_index]});
   }
+  write_payloads(workspace.payload_requests, workspace.writer, output);
 }
 
 }  // namespace tickwire

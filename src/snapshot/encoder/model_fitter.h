@@ -6,10 +6,11 @@
 namespace tickwire {
 
 inline constexpr std::size_t kMaxSampleRowCount = 1024;
+inline constexpr std::size_t kSamplePadding = 16;
 
 struct RecordSample {
   const RecordFormat& format;
-  RecordRows rows;              // From 1 to kMaxSampleRowCount.
+  RecordRows rows;  // From 1 to kMaxSampleRowCount, and then kSamplePadding readable ones.
   const std::int32_t* indices;  // The object of each row.
 };
 

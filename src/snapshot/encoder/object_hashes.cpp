@@ -119,9 +119,15 @@ void ObjectHashes::sum_views(const CodecPlan& plan, const World& world,
     check(std::exchange(views_by_owner_[view.viewer + 1], &view) == nullptr,
           "two requests of one call have the same viewer");
   }
+  for (const ClientView& view : views) {
+    if (world.get_viewer(view.viewer).shares_owner_fields()) {
+      views_by_owner_[view.viewer + 1] = nullptr;
+    }
+  }
   for (const TypePlan& type : plan.types) {
     if (has_columns(type, Visibility::kOwner)) {
       add_owner_columns(world, type, private_changes);
+      add_followed_owner_columns(world, type, views);
     }
     if (has_columns(type, Visibility::kGroup)) {
       add_group_columns(world, type, views);
@@ -141,6 +147,20 @@ void ObjectHashes::add_owner_columns(const World& world, const TypePlan& type,
       const std::uint64_t bit = view->visible[block] & std::uint64_t{1} << (slot % 64);
       view->private_visible[block] |= bit;
       view->checksum += static_cast<Word>(hashes_[slot]) * (bit != 0 ? 1 : 0);
+    }
+  }
+}
+
+// Requires the hashes that `add_owner_columns` has left.
+void ObjectHashes::add_followed_owner_columns(const World& world, const TypePlan& type,
+                                              std::span<ClientView> views) {
+  for (ClientView& view : views) {
+    if (views_by_owner_[view.viewer + 1] == nullptr) {
+      view.checksum += HWY_DYNAMIC_DISPATCH(sum_matching)(
+          hashes_.data(), get_blocks(view.visible, type.range),
+          world.get_column({type.id, *type.owner_column}).data(),
+          world.get_viewer(view.viewer).get_followed_player() + 1U,
+          get_blocks(view.private_visible, type.range));
     }
   }
 }

@@ -15,6 +15,8 @@ class ObjectHashes {
 
  private:
   void add_owner_columns(const World& world, const TypePlan& type, ConstMaskSpan private_changes);
+  void add_followed_owner_columns(const World& world, const TypePlan& type,
+                                  std::span<ClientView> views);
   void add_group_columns(const World& world, const TypePlan& type, std::span<ClientView> views);
 
   AlignedVector<std::int32_t> hashes_;

@@ -1,31 +1,19 @@
 // Assembles one client's chunks and payload from the shared records.
 #pragma once
 
-#include "snapshot/encoder/shared_records.h"
-#include "snapshot/encoder/view_planner.h"
+#include "snapshot/encoder/chunk_writer.h"
 
 namespace tickwire {
 
 // Memory that writing reuses.
 struct WriterScratch {
   UninitializedBuffer<std::byte> chunk;
-  UninitializedBuffer<std::byte> direct_section;
+  std::array<UninitializedBuffer<std::byte>, kMaxGroupSize> direct_sections;
   ChunkContext standalone_context;
 };
 
-struct PayloadRequest {
-  const CodecPlan& plan;
-  const World& world;
-  const ChangeWindow& window;
-  const ColumnDivision& division;
-  const AdaptiveTables& tables;
-  const SharedRecords& records;
-  const ViewLists& lists;
-  const ClientView& view;
-  const SnapshotRequest& options;
-};
-
-// Appends the tick to the view's stream, and the payload to `output`.
-void write_payload(const PayloadRequest& request, WriterScratch& scratch, Bytes& output);
+// Appends the tick to the stream of each view, and its payload to `output`.
+void write_payloads(std::span<const PayloadRequest> requests, WriterScratch& scratch,
+                    Bytes& output);
 
 }  // namespace tickwire

@@ -10,12 +10,59 @@ HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 namespace {
 
+// The slots of a batch as masks of whole vectors, if they are dense enough for that to be quicker.
+class DenseSlots {
+ public:
+  explicit DenseSlots(Indices slots) : first_slot_(slots.front() / 64 * 64) {
+    const std::size_t slot_count = slots.back() + 1U - first_slot_;
+    if (slot_count > std::min(kMaxSlotsPerRow * slots.size(), 64 * words_.size()) ||
+        kLaneCount < 8) {
+      return;
+    }
+    slot_count_ = slot_count;
+    std::array<std::uint8_t, 64 * kMaxWordCount> flags;
+    const std::size_t word_count = (slot_count + 63) / 64;
+    std::fill_n(flags.begin(), 64 * word_count, 0);
+    for (const std::size_t slot : slots) {
+      flags[slot - first_slot_] = 1;
+    }
+    const hn::CappedTag<std::uint8_t, 64> tag;
+    for (std::size_t word = 0; word < word_count; ++word) {
+      std::uint64_t bits = 0;
+      for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(tag)) {
+        bits |= to_bits(tag, hn::LoadU(tag, &flags[64 * word + lane]) != hn::Zero(tag)) << lane;
+      }
+      words_[word] = bits;
+    }
+  }
+
+  [[nodiscard]] bool is_usable() const { return slot_count_ != 0; }
+
+  // Overwrites up to one vector after the rows.
+  HWY_INLINE void compress_columns(const std::int32_t* first_column,
+                                   const std::int32_t* second_column, std::int32_t* first_rows,
+                                   std::int32_t* second_rows) const {
+    for (std::size_t offset = 0, row = 0; offset < slot_count_; offset += kLaneCount) {
+      const std::uint64_t bits = words_[offset / 64] >> offset % 64 & make_low_mask(kLaneCount);
+      const std::size_t slot = first_slot_ + offset;
+      store_words(compress_lanes(load_words(first_column + slot), bits), first_rows + row);
+      store_words(compress_lanes(load_words(second_column + slot), bits), second_rows + row);
+      row += static_cast<std::size_t>(std::popcount(bits));
+    }
+  }
+
+ private:
+  static constexpr std::size_t kLaneCount = hn::MaxLanes(UnsignedTag());
+  static constexpr std::size_t kMaxSlotsPerRow = kLaneCount / 3;
+  static constexpr std::size_t kMaxWordCount = 24;
+
+  std::size_t first_slot_;
+  std::size_t slot_count_ = 0;
+  std::array<std::uint64_t, kMaxWordCount> words_;
+};
+
 HWY_INLINE void gather_rows(const std::int32_t* column, Indices slots,
                             std::int32_t* HWY_RESTRICT rows) {
-  if (slots.back() + 1U == slots.front() + slots.size()) {
-    std::copy_n(column + slots.front(), slots.size(), rows);
-    return;
-  }
   HWY_UNROLL(4)
   for (std::size_t row = 0; row < slots.size(); ++row) {
     std::int32_t value = column[slots[row]];
@@ -30,10 +77,16 @@ void load_updates(const RecordFormat& format, const std::int32_t* words,
                   const std::int32_t* changes, Word age, Indices slots, const RecordRows& rows) {
   const std::size_t row_count = slots.size();
   // Vector loads would wait for scalar stores that have just been made.
+  const DenseSlots dense_slots(slots);
   for (std::size_t index = 0; index < format.column_count; ++index) {
     const std::size_t first_word = format.values[index].column->first_word;
-    gather_rows(words + first_word, slots, rows.get_predictions(index));
-    gather_rows(changes + first_word, slots, rows.get_residuals(index));
+    if (dense_slots.is_usable()) {
+      dense_slots.compress_columns(words + first_word, changes + first_word,
+                                   rows.get_predictions(index), rows.get_residuals(index));
+    } else {
+      gather_rows(words + first_word, slots, rows.get_predictions(index));
+      gather_rows(changes + first_word, slots, rows.get_residuals(index));
+    }
   }
   for (std::size_t index = 0; index < format.column_count; ++index) {
     const ValueFormat& value = format.values[index];

@@ -5,41 +5,71 @@
 #include <hwy/foreach_target.h>
 
 #include "snapshot/kernels/bit_list-inl.h"
+#include "snapshot/kernels/vector_array-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
-void unite_masks(ConstMaskSpan source, std::uint64_t* HWY_RESTRICT target) {
-  for (std::size_t block = 0; block < source.size(); ++block) {
-    target[block] |= source[block];
-  }
+void unite_masks(ConstMaskSpan source, std::uint64_t* target) {
+  combine_masks(
+      source.size(), target, [](MaskVector a, MaskVector b) HWY_ATTR { return a | b; }, target,
+      source.data());
 }
 
-void unite_follow_ups(ConstMaskSpan kept, const std::uint64_t* updated,
-                      std::uint64_t* HWY_RESTRICT follow_ups, std::uint64_t* HWY_RESTRICT others) {
-  for (std::size_t block = 0; block < kept.size(); ++block) {
-    follow_ups[block] |= kept[block] & updated[block];
-    others[block] |= kept[block] & ~updated[block];
-  }
+void unite_follow_ups(ConstMaskSpan kept, const std::uint64_t* updated, std::uint64_t* follow_ups,
+                      std::uint64_t* others) {
+  combine_masks(
+      kept.size(), follow_ups,
+      [](MaskVector a, MaskVector b, MaskVector c) HWY_ATTR { return a | (b & c); }, follow_ups,
+      kept.data(), updated);
+  combine_masks(
+      kept.size(), others,
+      [](MaskVector a, MaskVector b, MaskVector c) HWY_ATTR { return a | hn::AndNot(c, b); },
+      others, kept.data(), updated);
 }
 
 Indices list_slots(ConstMaskSpan slots, std::uint16_t* output) { return list_bits(slots, output); }
+
+// Removes the slots from `mask` whose residuals in the columns of `format` are all zero.
+void remove_unchanged_slots(const RecordFormat& format, const std::int32_t* residuals,
+                            MaskSpan mask) {
+  const UnsignedTag tag;
+  for (std::size_t block = 0; block < mask.size(); ++block) {
+    if (mask[block] == 0) {
+      continue;
+    }
+    auto changes = make_zero_vectors<64 / hn::MaxLanes(tag)>(tag);
+    for (const ValueFormat& value : std::span(format.values).first(format.column_count)) {
+      const std::int32_t* const words = residuals + value.column->first_word + block * 64;
+      for (std::size_t index = 0; index < changes.size(); ++index) {
+        changes[index] =
+            changes[index] | (load_words(words + index * hn::Lanes(tag)) & broadcast(value.mask));
+      }
+    }
+    std::uint64_t bits = 0;
+    for (std::size_t index = 0; index < changes.size(); ++index) {
+      bits |= to_bits(tag, changes[index] != hn::Zero(tag)) << index * hn::Lanes(tag);
+    }
+    mask[block] &= bits;
+  }
+}
 
 // Lists the slots of the rows that have a residual in `output`, and removes the others from `mask`.
 Indices select_changed(const RecordRows& rows, std::size_t value_count, Indices slots,
                        std::uint64_t* mask, std::uint16_t* output) {
   const std::size_t row_count = slots.size();
+  const UnsignedTag tag;
   std::array<std::int32_t, kMaxBatchRowCount> changes;
-  std::copy_n(rows.get_residuals(0), row_count, changes.begin());
-  for (std::size_t value = 1; value < value_count; ++value) {
-    const std::int32_t* HWY_RESTRICT residuals = rows.get_residuals(value);
-    for (std::size_t row = 0; row < row_count; ++row) {
-      changes[row] |= residuals[row];
-    }
-  }
   std::size_t unchanged_count = 0;
-  for (std::size_t row = 0; row < row_count; ++row) {
-    unchanged_count += changes[row] == 0 ? 1 : 0;
+  for (std::size_t row = 0; row < row_count; row += hn::Lanes(tag)) {
+    UnsignedVector bits = hn::Zero(tag);
+    for (std::size_t value = 0; value < value_count; ++value) {
+      bits = bits | load_words(rows.get_residuals(value) + row);
+    }
+    store_words(bits, &changes[row]);
+    unchanged_count += hn::CountTrue(
+        tag,
+        hn::And(hn::FirstN(tag, std::min(row_count - row, hn::Lanes(tag))), bits == hn::Zero(tag)));
   }
   if (unchanged_count == 0) {
     return slots;
@@ -63,6 +93,7 @@ namespace {
 HWY_EXPORT(unite_masks);
 HWY_EXPORT(unite_follow_ups);
 HWY_EXPORT(list_slots);
+HWY_EXPORT(remove_unchanged_slots);
 HWY_EXPORT(select_changed);
 
 constexpr std::size_t kMinPieceCapacity = 8192;
@@ -70,9 +101,11 @@ constexpr std::size_t kMinPieceCapacity = 8192;
 }  // namespace
 
 void SharedRecords::start_tick(const TickHistory& history, const RecordFormats& formats,
-                               ChangeWindow& window, AdaptiveTables& tables) {
+                               std::span<const Floor> floors, ChangeWindow& window,
+                               AdaptiveTables& tables) {
   history_ = &history;
   formats_ = &formats;
+  floors_ = floors;
   window_ = &window;
   tables_ = &tables;
   anchor_finder_.emplace(history);
@@ -81,7 +114,7 @@ void SharedRecords::start_tick(const TickHistory& history, const RecordFormats& 
   }
   max_age_ = 0;
   pieces_.reserve(kMinPieceCapacity);
-  pieces_.clear();
+  pieces_.resize(1);  // Index 0 ends a record.
   grow_to(anchor_indices_, history.get_plan().layout->index_count);
   std::fill_n(searched_.begin(), history.get_plan().block_count, 0);
 }
@@ -91,8 +124,13 @@ MaskSpan SharedRecords::use_set(RecordClass record_class, std::size_t age) {
   if (!std::exchange(set.is_used, true)) {
     const CodecPlan& plan = history_->get_plan();
     max_age_ = std::max(max_age_, age);
-    set.objects.assign(plan.block_count, 0);
-    grow_to(set.first_pieces, plan.layout->index_count);
+    const std::size_t stride = plan.block_count + kMaskPadding;
+    const bool is_chained = record_class == RecordClass::kChained;
+    set.mask_storage.assign(is_chained ? 2 * stride : stride, 0);
+    set.objects = std::span(set.mask_storage).first(plan.block_count);
+    set.landed =
+        is_chained ? std::span(set.mask_storage).subspan(stride, plan.block_count) : MaskSpan();
+    set.intervals = set.interval_storage.reserve(plan.layout->index_count);
   }
   return set.objects;
 }
@@ -151,6 +189,10 @@ void SharedRecords::encode_updates(std::size_t age) {
       encode_set(record_class, age);
     }
   }
+  if (const RecordSet& set = get_set(RecordClass::kChained, age); set.is_used) {
+    select_landed_objects(history_->get_plan(), *formats_, floors_, history_->get_newest_world(),
+                          window_->get_residuals().data(), set.landed);
+  }
 }
 
 void SharedRecords::encode_set(RecordClass record_class, std::size_t age) {
@@ -158,11 +200,18 @@ void SharedRecords::encode_set(RecordClass record_class, std::size_t age) {
   for (const TypePlan& type : history_->get_plan().types) {
     const MaskSpan mask = get_blocks(objects, type.range);
     if (age != 0) {
+      const RecordFormat& format = formats_->get_format(type, record_class);
+      if (format.values.empty()) {
+        std::ranges::fill(mask, 0);
+        continue;
+      }
       MaskBuffer candidates;
-      find_update_candidates(type, formats_->get_format(type, record_class),
-                             history_->get_newest_world(), *window_,
+      find_update_candidates(type, format, history_->get_newest_world(), *window_,
                              std::span(candidates).first(mask.size()));
       std::ranges::transform(mask, candidates, mask.begin(), std::bit_and());
+      if (!type.has_nonlinear_motion) {
+        HWY_DYNAMIC_DISPATCH(remove_unchanged_slots)(format, window_->get_residuals().data(), mask);
+      }
     }
     if (is_empty(mask)) {
       continue;
@@ -191,9 +240,13 @@ void SharedRecords::encode_batch(const TypePlan& type, RecordClass record_class,
                                  anchor_indices_.data(), slots);
   } else {
     rows = builder_.build_updates(format, world, *window_, slots);
-    const Indices changed = HWY_DYNAMIC_DISPATCH(select_changed)(
-        rows, format.values.size(), slots, &set.objects[type.range.first_index / 64],
-        changed_slots.data());
+    // The window has the residuals of linear motions only.
+    const Indices changed =
+        type.has_nonlinear_motion
+            ? HWY_DYNAMIC_DISPATCH(select_changed)(rows, format.values.size(), slots,
+                                                   &set.objects[type.range.first_index / 64],
+                                                   changed_slots.data())
+            : slots;
     if (changed.empty()) {
       return;
     }
@@ -205,12 +258,8 @@ void SharedRecords::encode_batch(const TypePlan& type, RecordClass record_class,
       builder_.add_previous_residuals(format, previous_tick_, slots);
     }
   }
-  std::uint32_t* const first_pieces = &set.first_pieces[type.range.first_index];
-  auto piece = static_cast<std::uint32_t>(pieces_.size());
-  for (const std::size_t slot : slots) {
-    first_pieces[slot] = piece++;
-  }
-  pack_records(format, tables_->prepare_table(table_index, rows, slots.data()), rows, pieces_);
+  pack_records(format, tables_->prepare_table(table_index, rows, slots.data()), rows, slots.data(),
+               set.intervals + type.range.first_index, pieces_);
 }
 
 }  // namespace tickwire

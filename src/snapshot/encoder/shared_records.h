@@ -5,6 +5,7 @@
 #include "snapshot/encoder/anchor_finder.h"
 #include "snapshot/encoder/client_view.h"
 #include "snapshot/encoder/row_builder.h"
+#include "snapshot/format/floor.h"
 
 namespace tickwire {
 
@@ -12,15 +13,19 @@ namespace tickwire {
 struct RecordSet {
   bool is_used = false;
   // First the objects that some view needs, and once they are encoded those that have a record.
-  std::vector<std::uint64_t> objects;
-  std::vector<std::uint32_t> first_pieces;  // By object index.
+  // kMaskPadding readable words follow.
+  MaskSpan objects;
+  Interval* intervals = nullptr;  // By object index; see pack_records.
+  MaskSpan landed;                // For chained updates; see format/floor.h. It is padded too.
+  std::vector<std::uint64_t> mask_storage;
+  UninitializedBuffer<Interval> interval_storage;
 };
 
 class SharedRecords {
  public:
   // The arguments must stay valid until the next call.
-  void start_tick(const TickHistory& history, const RecordFormats& formats, ChangeWindow& window,
-                  AdaptiveTables& tables);
+  void start_tick(const TickHistory& history, const RecordFormats& formats,
+                  std::span<const Floor> floors, ChangeWindow& window, AdaptiveTables& tables);
   // Call it for each view before anything is encoded.
   void add_view(const ClientView& view, const ViewLists& lists);
   void encode_additions();
@@ -55,6 +60,7 @@ class SharedRecords {
 
   const TickHistory* history_ = nullptr;
   const RecordFormats* formats_ = nullptr;
+  std::span<const Floor> floors_;
   ChangeWindow* window_ = nullptr;
   AdaptiveTables* tables_ = nullptr;
   std::optional<AnchorFinder> anchor_finder_;

@@ -1,3 +1,6 @@
+// The instructions of this target list the bits of a mask quickly.
+#define HWY_WANT_AVX3_DL
+
 #include "snapshot/encoder/view_planner.h"
 
 #include "world/view.h"
@@ -12,23 +15,49 @@ HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
 void compute_kept(ConstMaskSpan visible, const std::uint64_t* previous,
-                  const std::uint64_t* replaced, std::uint64_t* HWY_RESTRICT kept) {
-  for (std::size_t block = 0; block < visible.size(); ++block) {
-    kept[block] = previous[block] & visible[block] & ~replaced[block];
-  }
+                  const std::uint64_t* replaced, std::uint64_t* kept) {
+  combine_masks(
+      visible.size(), kept,
+      [](MaskVector a, MaskVector b, MaskVector c) HWY_ATTR { return hn::AndNot(c, a & b); },
+      visible.data(), previous, replaced);
 }
 
 ListRange list_additions(ConstMaskSpan visible, const std::uint64_t* kept,
                          std::vector<std::uint16_t>& output) {
   MaskBuffer added;
-  for (std::size_t block = 0; block < visible.size(); ++block) {
-    added[block] = visible[block] ^ kept[block];
+  IndexBuffer buffer;
+  subtract_masks(visible.size(), visible.data(), kept, added.data());
+  const Indices indices = list_sparse_bits({added.data(), visible.size()}, buffer.data());
+  output.insert(output.end(), indices.data(), indices.data() + indices.size());
+  return {output.size() - indices.size(), output.size()};
+}
+
+// Removes the additions of the chunks that follow `boundaries.front()` from `kept`. Appends those
+// of `direct_objects` to `output`: the last of each object, and the newest chunk first.
+void remove_additions(std::span<const ViewerStream::Boundary> boundaries, Indices additions,
+                      Tick tick, const std::uint64_t* direct_objects, std::uint64_t* kept,
+                      std::vector<RecentAddition>& output) {
+  // One loop over all chunks has fewer unpredictable branches.
+  std::array<std::uint32_t, kMaxObjectCount + 1> positions;
+  std::size_t count = 0;
+  for (auto position = static_cast<std::uint32_t>(additions.size()); position-- > 0;) {
+    const std::size_t index = additions[position];
+    const std::uint64_t word = kept[index / 64];
+    kept[index / 64] = word & ~(std::uint64_t{1} << (index % 64));
+    positions[count] = position;
+    count += (word & direct_objects[index / 64]) >> (index % 64) & 1;
   }
-  const std::size_t first = output.size();
-  for_each_rare_bit(std::span(added).first(visible.size()), [&](std::size_t index) {
-    output.push_back(static_cast<std::uint16_t>(index));
-  });
-  return {first, output.size()};
+  auto boundary = boundaries.rbegin();
+  for (std::size_t first = 0, end = 0; first < count; first = end, ++boundary) {
+    const std::uint32_t chunk_start = boundary[1].addition_end - boundaries.front().addition_end;
+    while (end < count && positions[end] >= chunk_start) {
+      ++end;
+    }
+    const auto age = static_cast<std::uint16_t>(tick - boundary->tick);
+    for (std::size_t entry = end; entry-- > first;) {
+      output.push_back({additions[positions[entry]], age});
+    }
+  }
 }
 
 }  // namespace tickwire::HWY_NAMESPACE
@@ -40,6 +69,7 @@ namespace {
 
 HWY_EXPORT(compute_kept);
 HWY_EXPORT(list_additions);
+HWY_EXPORT(remove_additions);
 
 // A stream is given up if its chunks take more than about two full snapshots.
 constexpr std::size_t kMinStreamLimitBytes = 8192;
@@ -136,17 +166,23 @@ void ViewPlanner::trim_stream(const ClientView& view, const SnapshotRequest& req
     return size > kMinStreamLimitBytes &&
            size > kMinStreamLimitBytes + kStreamLimitBytesPerObject * count_bits(view.visible);
   };
-  // Chunks that precede the baseline are only kept in case it moves back.
-  if (request.baseline && is_too_long() && !stream.find_boundaries(*request.baseline).empty()) {
-    stream.discard_before(*request.baseline);
-  }
-  const Tick newest_tick = stream.get_boundaries().back().tick;
+  const Tick newest_tick = boundaries.back().tick;
   if (!history_.has_baseline(newest_tick)) {
     stream.seen.clear();
     stream.clear();
-  } else if (is_too_long()) {
-    window.scan_ticks(tick - newest_tick);
-    stream.record_seen_objects(window.get_replaced(tick - newest_tick));
+    return;
+  }
+  if (!is_too_long()) {
+    return;
+  }
+  // The client may have any view that the stream is about to lose.
+  window.scan_ticks(tick - newest_tick);
+  stream.record_seen_objects(window.get_replaced(tick - newest_tick));
+  // Chunks that precede the baseline are only kept in case it moves back.
+  if (request.baseline && !stream.find_boundaries(*request.baseline).empty()) {
+    stream.discard_before(*request.baseline);
+  }
+  if (is_too_long()) {
     stream.clear();
   }
 }
@@ -166,9 +202,9 @@ void ViewPlanner::plan_stream_chunk(ClientView& view, ChangeWindow& window,
   chunk.restarts =
       boundaries.back().is_standalone || view.stream->format_version != division_.version;
   if (!chunk.restarts && chunk.age == 1) {
-    chunk.updated = view.stream->context.model.updated;
+    chunk.updated = std::span(view.stream->context.model.updated).first(view.visible.size());
   }
-  chunk.previous = view.stream->visible;
+  chunk.previous = view.stream->get_visible();
   HWY_DYNAMIC_DISPATCH(compute_kept)
   (view.visible, chunk.previous.data(), window.get_replaced(chunk.age).data(), chunk.kept.data());
   if (view.stream->format_version != division_.version) {
@@ -187,7 +223,8 @@ void ViewPlanner::plan_standalone_chunk(ClientView& view, ChangeWindow& window, 
   ChunkPlan& chunk = view.standalone_chunk;
   chunk.age = chunk.horizon = view.age;
   chunk.kept = view.kept;
-  if (view.stream_chunk.age != 0) {
+  // The stream gets no chunk if its tick is encoded again, but it has the earlier views.
+  if (!view.stream->get_boundaries().empty()) {
     view.stream->record_seen_objects(window.get_replaced(view.stream_chunk.age));
   }
   if (view.age == 0) {
@@ -212,28 +249,12 @@ void ViewPlanner::plan_standalone_chunk(ClientView& view, ChangeWindow& window, 
 void ViewPlanner::find_recent_additions(ClientView& view, ViewLists& lists) const {
   const Tick tick = history_.get_newest_world().get_tick();
   const std::span boundaries = view.stream->find_boundaries(tick - view.age);
-  std::ranges::copy(view.stream_chunk.kept, view.kept.begin());
-  const Indices additions = view.stream->get_additions(boundaries.front());
+  std::copy_n(view.stream_chunk.kept.data(), view.kept.size(), view.kept.data());
   std::vector<RecentAddition>& output = lists.recent_additions;
   const std::size_t first = output.size();
-  std::uint64_t* const kept = view.kept.data();
-  const std::uint64_t* const direct_objects = division_.direct_objects.data();
-  auto boundary = boundaries.rbegin();
-  // One loop over all chunks has fewer unpredictable branches. The newest addition counts.
-  for (std::size_t position = additions.size(); position-- > 0;) {
-    const std::uint16_t index = additions[position];
-    const std::uint64_t bit = kept[index / 64] & std::uint64_t{1} << (index % 64);
-    kept[index / 64] ^= bit;
-    if ((bit & direct_objects[index / 64]) != 0) [[unlikely]] {
-      while (boundary[1].addition_end - boundaries.front().addition_end > position) {
-        ++boundary;
-      }
-      output.push_back({index, static_cast<std::uint16_t>(tick - boundary->tick)});
-    }
-  }
-  std::ranges::sort(std::span(output).subspan(first), {}, [](RecentAddition addition) {
-    return std::pair(addition.age, addition.index);
-  });
+  HWY_DYNAMIC_DISPATCH(remove_additions)
+  (boundaries, view.stream->get_additions(boundaries.front()), tick,
+   division_.direct_objects.data(), view.kept.data(), output);
   view.recent_additions = {first, output.size()};
 }
 

@@ -18,6 +18,7 @@ struct ColumnDivision {
   std::uint32_t version = 0;
   std::vector<Tick> demotion_ticks;           // By type: when a direct column last became chained.
   std::vector<std::uint64_t> direct_objects;  // The indices of the types with direct columns.
+  std::vector<std::uint16_t> direct_blocks;   // The words of `direct_objects` that are not zero.
 };
 
 // The streams of one match.

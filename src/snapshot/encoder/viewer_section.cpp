@@ -1,9 +1,37 @@
 #include "snapshot/encoder/viewer_section.h"
 
 #include "snapshot/format/payload_format.h"
+#include "world/view.h"
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "snapshot/encoder/viewer_section.cpp"
+#include <hwy/foreach_target.h>
+
+#include "snapshot/kernels/bit_list-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace tickwire::HWY_NAMESPACE {
+
+// Lists the objects whose private columns may differ between the viewer's two views.
+Indices list_private_changes(const ClientView& view, const std::uint64_t* changed,
+                             const std::uint64_t* transferred, std::uint16_t* output) {
+  MaskBuffer objects;
+  combine_masks(
+      view.kept.size(), objects.data(),
+      [](MaskVector kept, MaskVector visible, MaskVector changes, MaskVector transfers)
+          HWY_ATTR { return (visible & (changes | hn::Not(kept))) | (kept & transfers); },
+      view.kept.data(), view.private_visible.data(), changed, transferred);
+  return list_rare_bits({objects.data(), view.kept.size()}, output);
+}
+
+}  // namespace tickwire::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace tickwire {
 namespace {
+
+HWY_EXPORT(list_private_changes);
 
 struct SectionRequest {
   const CodecPlan& plan;
@@ -24,9 +52,11 @@ std::int32_t compute_change(const SectionRequest& request, const TypePlan& type,
   };
   const bool is_owner_only = type.columns[column].visibility == Visibility::kOwner;
   const std::size_t key_column = is_owner_only ? *type.owner_column : *type.group_column;
-  const Word key =
-      is_owner_only ? request.view.viewer + 1U : world.get_viewer(request.view.viewer).group;
-  const Word old_key = is_owner_only ? key : request.baseline_viewer.group;
+  const auto get_key = [&](const Viewer& entry) -> Word {
+    return is_owner_only ? get_visible_owner(entry, request.view.viewer) + 1U : entry.group;
+  };
+  const Word key = get_key(world.get_viewer(request.view.viewer));
+  const Word old_key = get_key(request.baseline_viewer);
   const bool is_visible = key != kNoGroup && type.get_word(world, key_column, slot) == key;
   const bool was_visible =
       is_kept && old_key != kNoGroup && get_baseline_word(key_column) == old_key;
@@ -93,16 +123,15 @@ ListRange write_viewer_section(const TickHistory& history, const ChangeWindow& w
     write_departures(request, writer);
   }
   const ConstMaskSpan changed = window.get_changes(kPrivateChanges);
-  const ConstMaskSpan transferred = viewer.group != request.baseline_viewer.group
-                                        ? view.kept
-                                        : window.get_changes(kOwnershipChanges);
-  for (std::size_t block = 0; block < view.kept.size(); ++block) {
-    const std::uint64_t kept = view.kept[block];
-    for_each_bit(
-        (view.private_visible[block] & (changed[block] | ~kept)) | (kept & transferred[block]),
-        block * 64, [&](std::size_t index) {
-          write_object(request, index, test_bit(view.kept, index), writer);
-        });
+  const bool has_other_keys = viewer.group != request.baseline_viewer.group ||
+                              get_visible_owner(viewer, view.viewer) !=
+                                  get_visible_owner(request.baseline_viewer, view.viewer);
+  const ConstMaskSpan transferred =
+      has_other_keys ? view.kept : window.get_changes(kOwnershipChanges);
+  IndexBuffer indices;
+  for (const std::size_t index : HWY_DYNAMIC_DISPATCH(list_private_changes)(
+           view, changed.data(), transferred.data(), indices.data())) {
+    write_object(request, index, test_bit(view.kept, index), writer);
   }
   end_index_list(writer);
   writer.finish();
@@ -110,3 +139,4 @@ ListRange write_viewer_section(const TickHistory& history, const ChangeWindow& w
 }
 
 }  // namespace tickwire
+#endif

@@ -2,6 +2,25 @@
 
 namespace tickwire {
 
+void ChunkContext::reset(const CodecPlan& plan) {
+  model.reset(plan.types.size(), plan.block_count + kMaskPadding);
+  table_versions.assign(plan.types.size() * kTablesPerType, 0);
+  table_change_count.reset();
+  floor_version = 0;
+}
+
+void ChunkContext::compare_table_versions(const AdaptiveTables& tables) {
+  table_change_count = tables.get_change_count();
+  stale_types.fill(0);
+  const std::span versions = tables.get_versions();
+  for (std::size_t type = 0, index = 0; index < versions.size(); ++type) {
+    for (std::uint64_t& types : stale_types) {
+      types |= std::uint64_t{table_versions[index] != versions[index]} << type;
+      ++index;
+    }
+  }
+}
+
 ViewerStream::ViewerStream() {
   constexpr std::size_t kUsualChunkCount = 32;
   departures.reserve(4 * kUsualChunkCount);
@@ -12,6 +31,11 @@ ViewerStream::ViewerStream() {
 
 std::span<const ViewerStream::Boundary> ViewerStream::find_boundaries(Tick tick) const {
   return {std::ranges::find(boundaries_, tick, &Boundary::tick), boundaries_.end()};
+}
+
+void ViewerStream::set_visible(ConstMaskSpan visible) {
+  visible_.resize(visible.size() + kMaskPadding);
+  std::copy_n(visible.data(), visible.size(), visible_.data());
 }
 
 void ViewerStream::discard_before(Tick tick) {
@@ -31,6 +55,7 @@ void ViewerStream::discard_before(Tick tick) {
 }
 
 void ViewerStream::record_seen_objects(ConstMaskSpan replaced) {
+  const ConstMaskSpan visible = get_visible();
   seen.resize(visible.size());
   std::ranges::transform(seen, visible, seen.begin(), std::bit_or());
   for (const Departure departure : departures) {
@@ -66,18 +91,27 @@ void ViewerStream::append_chunk(Tick tick, ByteSpan chunk, Indices additions) {
                          previous.addition_end + static_cast<std::uint32_t>(additions.size())});
 }
 
-void ViewerStream::prefetch_for_write() const {
+void ViewerStream::prefetch_window() const {
   if (!boundaries_.empty()) {
     prefetch_elements(get_bytes_after(boundaries_.front()));
   }
-  prefetch_end(bytes_);
+}
+
+void ViewerStream::prefetch_for_write() const {
+  constexpr std::size_t kUsualChunkBytes = 96;
+  prefetch_bytes(bytes_.data() + bytes_.size(),
+                 std::min(bytes_.capacity() - bytes_.size(), kUsualChunkBytes));
+  prefetch_end(additions_);
   prefetch_elements(context.model.types);
-  prefetch_elements(context.table_versions);
+  for (const SubsetModel& subset :
+       std::span(context.model.subsets).first(ChunkModel::kLongUpdates)) {
+    prefetch_elements(subset.types);
+  }
   prefetch_elements(departures);
 }
 
 void ViewerStream::prefetch_for_plan() const {
-  prefetch_elements(visible);
+  prefetch_elements(std::span(visible_).first(visible_.size() - kMaskPadding));
   prefetch_elements(context.model.updated);
   prefetch_elements(boundaries_);
   constexpr std::size_t kUsualAdditionCount = 96;

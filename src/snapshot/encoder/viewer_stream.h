@@ -1,6 +1,7 @@
 // The chunks that one viewer may not have received yet, and what its next chunk continues from.
 #pragma once
 
+#include "snapshot/encoder/adaptive_tables.h"
 #include "snapshot/format/payload_format.h"
 #include "snapshot/kernels/scratch_memory.h"
 
@@ -8,8 +9,21 @@ namespace tickwire {
 
 // What a client knows after a chunk, apart from its view.
 struct ChunkContext {
+  // `model.updated` then has kMaskPadding more words than a mask.
+  void reset(const CodecPlan& plan);
+  void find_stale_tables(const AdaptiveTables& tables) {
+    if (table_change_count != tables.get_change_count()) [[unlikely]] {
+      compare_table_versions(tables);
+    }
+  }
+  void compare_table_versions(const AdaptiveTables& tables);
+
   ChunkModel model;
+  std::uint32_t floor_version = 0;
   std::vector<std::uint16_t> table_versions;
+  std::optional<std::uint64_t> table_change_count;  // When `stale_types` was computed.
+  // By locate_type_table: a bit for each type whose table the client lacks.
+  std::array<std::uint64_t, kTablesPerType> stale_types;
 };
 
 struct Departure {
@@ -44,6 +58,12 @@ class ViewerStream {
     return std::span(additions_).last(boundaries_.back().addition_end - boundary.addition_end);
   }
 
+  // The objects of the view at the newest boundary. kMaskPadding readable words follow.
+  [[nodiscard]] MaskSpan get_visible() {
+    return std::span(visible_).first(visible_.size() - kMaskPadding);
+  }
+  void set_visible(ConstMaskSpan visible);
+
   // Removes the boundaries before `tick`, apart from the newest.
   void discard_before(Tick tick);
   // Adds the objects of the views at all boundaries to `seen`. `replaced` has the indices with a
@@ -55,11 +75,11 @@ class ViewerStream {
   // `chunk` and `additions` are ignored if there is no boundary yet.
   void append_chunk(Tick tick, ByteSpan chunk, Indices additions);
   void mark_standalone() { boundaries_.back().is_standalone = true; }
-  // These prefetch what planning reads, and what writing reads in addition.
+  // These prefetch what planning reads, what writing a chunk accesses in addition, and the chunks.
   void prefetch_for_plan() const;
   void prefetch_for_write() const;
+  void prefetch_window() const;
 
-  std::vector<std::uint64_t> visible;  // The objects of the view at the newest boundary.
   // While payloads may be standalone: the live objects of any view that the client may have.
   std::vector<std::uint64_t> seen;
   std::uint32_t format_version = 0;  // At the last restart.
@@ -68,6 +88,7 @@ class ViewerStream {
   std::vector<Departure> departures;
 
  private:
+  std::vector<std::uint64_t> visible_ = std::vector<std::uint64_t>(kMaskPadding);
   std::vector<Boundary> boundaries_;
   Bytes bytes_;
   std::vector<std::uint16_t> additions_;

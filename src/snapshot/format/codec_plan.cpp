@@ -54,6 +54,10 @@ void plan_motions(const TypeInfo& info, TypePlan& plan) {
       position.trajectory = {position.first_word, velocity.first_word, position.value_mask,
                              position.motion};
       plan.motions.push_back(position.motion);
+      if (!plan.falling_motion && position.motion.is_linear && position.motion.acceleration != 0 &&
+          ~position.value_mask == 0) {
+        plan.falling_motion = position.motion;
+      }
       plan.has_nonlinear_motion |= !position.motion.is_linear;
     }
   }
@@ -118,8 +122,10 @@ CodecPlan::CodecPlan(std::shared_ptr<const WorldLayout> world_layout)
     max_public_column_count = std::max(max_public_column_count, plan.public_columns.size());
     private_word_count += plan.private_columns.size() * plan.range.stride;
     has_private_columns = has_private_columns || !plan.private_columns.empty();
+    first_blocks.push_back(static_cast<std::uint16_t>(plan.range.first_index / 64));
     types.push_back(std::move(plan));
   }
+  first_blocks.push_back(static_cast<std::uint16_t>(block_count));
 }
 
 std::shared_ptr<const CodecPlan> share_codec_plan(std::shared_ptr<const WorldLayout> layout) {

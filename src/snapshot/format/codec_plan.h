@@ -82,6 +82,7 @@ struct TypePlan {
   std::vector<std::uint8_t> public_columns;   // In record order: velocities come first.
   std::vector<std::uint8_t> private_columns;  // Visible to an owner or a group.
   std::vector<Motion> motions;
+  std::optional<Motion> falling_motion;  // The first linear one with an acceleration.
   bool has_nonlinear_motion = false;
   bool has_axes = false;  // The type has a position, and all of it is public.
   std::array<Trajectory, 3> axes;
@@ -108,7 +109,8 @@ struct CodecPlan {
 
   std::shared_ptr<const WorldLayout> layout;
   std::vector<TypePlan> types;
-  std::size_t block_count = 0;  // The length of a mask.
+  std::size_t block_count = 0;              // The length of a mask.
+  std::vector<std::uint16_t> first_blocks;  // By type, and then `block_count`.
   std::size_t column_count = 0;
   std::size_t max_public_column_count = 0;  // Of one type.
   std::size_t private_word_count = 0;

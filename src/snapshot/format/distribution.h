@@ -15,7 +15,7 @@ inline constexpr unsigned kFrequencyBits = 15;
 
 constexpr unsigned get_offset_bits(unsigned token) { return std::max(token / 2, 1U) - 1; }
 constexpr unsigned get_raw_bits(unsigned token) {
-  return get_offset_bits(token) + (token != 0 ? 1 : 0);
+  return get_offset_bits(token) + std::min(token, 1U);
 }
 constexpr Word get_first_magnitude(unsigned token) {
   return (token - 2 * get_offset_bits(token)) << get_offset_bits(token);
@@ -52,15 +52,19 @@ struct Distribution {
   std::uint16_t zero_frequency = 16384;  // One of kZeroFrequencies.
   std::uint16_t curve = 10 * kShapeCount + kInverse;
 
+  // Returns the units that the curve distributes.
+  [[nodiscard]] Word get_curve_share() const {
+    return (1U << kFrequencyBits) - kTokenCount - zero_frequency;
+  }
   // Returns the summed frequency of the tokens up to `token`. Each has a frequency of at least 1.
   [[nodiscard]] Word get_token_end(const CurveTable& curves, unsigned token) const {
-    const Word share = (1U << kFrequencyBits) - kTokenCount - zero_frequency;
+    const Word share = get_curve_share();
     return zero_frequency + token + (curves[curve][token + 1] * share >> kFrequencyBits);
   }
   [[nodiscard]] Word get_token_start(const CurveTable& curves, unsigned token) const {
-    const Word share = (1U << kFrequencyBits) - kTokenCount - zero_frequency;
+    const Word share = get_curve_share();
     return (zero_frequency + token - 1 + (curves[curve][token] * share >> kFrequencyBits)) &
-           (token != 0 ? ~Word{0} : 0);
+           (0 - std::min(token, 1U));
   }
 };
 

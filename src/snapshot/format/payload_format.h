@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "snapshot/format/floor.h"
 #include "snapshot/format/subset_code.h"
 
 namespace tickwire {
@@ -19,18 +20,6 @@ inline constexpr std::uint32_t kTableProbability = make_probability(64);
 
 // The generations of a type's objects are close to each other, and grow during a match.
 struct GenerationModel {
-  HWY_INLINE void write_generation(RangeWriter& writer, std::uint16_t generation) {
-    const auto difference = static_cast<std::int16_t>(generation - centre);
-    writer.write_flag(difference == 0, is_at_centre);
-    if (difference != 0) {
-      const auto symbol = static_cast<std::uint32_t>(encode_zigzag(difference) - 1);
-      writer.write_number(symbol >> get_order());
-      writer.write_bits(symbol & static_cast<std::uint32_t>(make_low_mask(get_order())),
-                        get_order());
-      record_difference(difference);
-    }
-  }
-
   std::uint16_t read_generation(RangeReader& reader) {
     if (reader.read_flag(is_at_centre)) {
       return centre;
@@ -59,13 +48,10 @@ struct GenerationModel {
 
 // What both sides learn from the chunks of a stream, since the last one with the restart flag.
 struct ChunkModel {
+  // Updates over several ticks have no follow-ups, and so other densities.
+  enum SubsetKind : std::uint8_t { kAdditions, kRemovals, kFollowUps, kUpdates, kLongUpdates };
+
   struct TypeModel {
-    FlagModel has_membership_changes;
-    FlagModel has_updates;
-    SubsetModel additions;
-    SubsetModel removals;
-    SubsetModel follow_ups;
-    SubsetModel updates;
     FlagModel is_despawned;
     FlagModel is_new;
     FlagModel is_recent;
@@ -73,10 +59,17 @@ struct ChunkModel {
     GenerationModel generations;
   };
 
+  static SubsetKind select_update_kind(std::size_t chunk_age) {
+    return chunk_age == 1 ? kUpdates : kLongUpdates;
+  }
+
   void reset(std::size_t type_count, std::size_t block_count) {
     age = 1;
     is_age_changed = is_skipped = has_late_despawn = {};
     types.assign(type_count, {});
+    for (SubsetModel& subset : subsets) {
+      subset.reset(type_count);
+    }
     updated.assign(block_count, 0);
   }
 
@@ -85,11 +78,12 @@ struct ChunkModel {
   FlagModel is_skipped;  // The tick had no snapshot.
   FlagModel has_late_despawn;
   std::vector<TypeModel> types;
+  std::array<SubsetModel, kLongUpdates + 1> subsets;
   std::vector<std::uint64_t> updated;  // The objects that the previous chunk updated by one tick.
 };
 
-// The direct section has no state, and expects that every object has a record.
-inline constexpr SubsetModel kDirectSubsetModel{SubsetModel::kFullDensity};
+// That some object has no record in the direct section, which has no state to learn this from.
+inline constexpr std::uint32_t kDirectSubsetProbability = make_probability(4);
 
 // The width of the age of a spawn within a chunk that spans `chunk_age` ticks.
 inline unsigned get_spawn_age_bits(std::size_t chunk_age) {

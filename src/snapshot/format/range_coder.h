@@ -12,9 +12,11 @@ namespace tickwire {
 
 // A part of [0, 1), in units of 2^-64.
 struct Interval {
-  std::uint64_t low = 0;
-  std::uint64_t width = ~std::uint64_t{0};
+  std::uint64_t low;
+  std::uint64_t width;
 };
+
+inline constexpr Interval kWholeInterval{0, ~std::uint64_t{0}};
 
 // The coder's range is at least 2^56, so an interval of this width leaves it at least 2.
 inline constexpr std::uint64_t kMinIntervalWidth = 1 << 9;
@@ -29,95 +31,14 @@ constexpr std::uint32_t make_probability(std::uint32_t denominator) {
 struct FlagModel {
   void record_value(bool value) {
     constexpr int kMargin = 24;
-    const int target = value ? (1 << kProbabilityBits) - kMargin : kMargin;
+    const int target = kMargin + (((1 << kProbabilityBits) - 2 * kMargin) & -int{value});
     count += count < 16 ? 1 : 0;
     probability = static_cast<std::uint16_t>(
-        probability + ((target - probability) >> std::bit_width(unsigned{count})));
+        probability + ((target - probability) >> std::bit_width(count | 1U)));
   }
 
   std::uint16_t probability = make_probability(2);
   std::uint8_t count = 0;
-};
-
-// Does not check the size of its output. It accesses one byte before it, and 8 bytes after it.
-class RangeWriter {
- public:
-  explicit RangeWriter(std::byte* output) : begin_(output), position_(output) {}
-
-  // Requires `interval.width >= kMinIntervalWidth`.
-  HWY_INLINE void write_interval(Interval interval) {
-    narrow_range(multiply_high(range_, interval.low), multiply_high(range_, interval.width));
-  }
-
-  // Writes the symbol that has `[first, first + count)` of `2^bit_count` units, up to 2^32.
-  HWY_INLINE void write_units(std::uint64_t first, std::uint64_t count, unsigned bit_count) {
-    const std::uint64_t unit = range_ >> bit_count;
-    narrow_range(unit * first, unit * count);
-  }
-
-  HWY_INLINE void write_bits(std::uint32_t value, unsigned bit_count) {
-    write_units(value, 1, bit_count);
-  }
-
-  // `probability` is that of true. False comes first, so a few false flags alone take no byte.
-  HWY_INLINE void write_flag(bool value, std::uint32_t probability) {
-    const std::uint32_t false_units = make_probability(1) - probability;
-    write_units(false_units & (0U - value), value ? probability : false_units, kProbabilityBits);
-  }
-
-  HWY_INLINE void write_flag(bool value, FlagModel& model) {
-    write_flag(value, model.probability);
-    model.record_value(value);
-  }
-
-  // An exponential-Golomb code.
-  HWY_INLINE void write_number(std::uint32_t value) {
-    const std::uint64_t biased = std::uint64_t{value} + 1;
-    const auto suffix_bits = static_cast<unsigned>(std::bit_width(biased >> 1));
-    // The prefix is a run of zeros and a one. The longest has no one.
-    const std::uint64_t unit_count = std::uint64_t{1} << 31 >> suffix_bits;
-    write_units(unit_count, std::max<std::uint64_t>(unit_count, 1), 32);
-    write_bits(static_cast<std::uint32_t>(biased & make_low_mask(suffix_bits)), suffix_bits);
-  }
-
-  // Returns the output, which the reader extends with zeros. No write may follow.
-  ByteSpan finish() {
-    const bool needs_byte = 0 - low_ >= range_;
-    add_to_low(needs_byte ? make_low_mask(56) : 0 - low_);
-    *position_ = static_cast<std::byte>(low_ >> 56);
-    return {begin_, position_ + (needs_byte ? 1 : 0)};
-  }
-
- private:
-  HWY_INLINE void add_to_low(std::uint64_t offset) {
-    auto* byte = reinterpret_cast<std::uint8_t*>(position_) - 1;
-    const std::uint64_t old_low = low_;
-    low_ += offset;
-    // A comparison would become a branch, which would often be mispredicted.
-    const auto carry =
-        static_cast<unsigned>(((old_low & offset) | ((old_low | offset) & ~low_)) >> 63);
-    const unsigned sum = *byte + carry;
-    *byte = static_cast<std::uint8_t>(sum);
-    if (sum > UINT8_MAX) [[unlikely]] {
-      while (++*--byte == 0) {
-      }
-    }
-  }
-
-  HWY_INLINE void narrow_range(std::uint64_t offset, std::uint64_t range) {
-    add_to_low(offset);
-    const std::uint64_t bytes = reverse_bytes(low_);
-    std::memcpy(position_, &bytes, sizeof bytes);
-    const int shift = std::countl_zero(range) & 56;
-    position_ += shift / 8;
-    low_ <<= shift;
-    range_ = range << shift;
-  }
-
-  std::byte* begin_;
-  std::byte* position_;
-  std::uint64_t low_ = 0;
-  std::uint64_t range_ = ~std::uint64_t{0};
 };
 
 // Reads untrusted bytes. After a failure it returns arbitrary values within the requested ranges.

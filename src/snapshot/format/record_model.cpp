@@ -9,16 +9,26 @@ constexpr unsigned kRadiusBits = 16;
 constexpr unsigned kShiftBits = 4;
 static_assert(kZeroFrequencies.size() == 1U << kZeroFrequencyBits);
 
-void write_signed(RangeWriter& writer, std::int32_t value) {
-  writer.write_number(static_cast<Word>(encode_zigzag(value)));
+// Fails `reader`, and returns 0, if the number exceeds `max_value`.
+Word read_number(BitReader& reader, Word max_value = UINT32_MAX) {
+  const std::uint64_t value = reader.read_golomb();
+  if (value > max_value) {
+    reader.fail();
+    return 0;
+  }
+  return static_cast<Word>(value);
 }
 
-std::int32_t read_signed(RangeReader& reader) {
-  return static_cast<std::int32_t>(decode_zigzag(reader.read_number()));
+void write_signed(BitWriter& writer, std::int32_t value) {
+  writer.write_golomb(static_cast<Word>(encode_zigzag(value)));
+}
+
+std::int32_t read_signed(BitReader& reader) {
+  return static_cast<std::int32_t>(decode_zigzag(read_number(reader)));
 }
 
 // For a number with few significant bits.
-void write_rounded(RangeWriter& writer, std::int32_t value) {
+void write_rounded(BitWriter& writer, std::int32_t value) {
   const auto shift = std::min<Word>(std::countr_zero(static_cast<Word>(value)), 15);
   write_signed(writer, value >> shift);
   if (value != 0) {
@@ -26,22 +36,22 @@ void write_rounded(RangeWriter& writer, std::int32_t value) {
   }
 }
 
-std::int32_t read_rounded(RangeReader& reader) {
+std::int32_t read_rounded(BitReader& reader) {
   const std::int32_t value = read_signed(reader);
   return value == 0 ? 0 : value << reader.read_bits(kShiftBits);
 }
 
-void write_input(RangeWriter& writer, ModelInput input) {
+void write_input(BitWriter& writer, ModelInput input) {
   writer.write_bits(static_cast<Word>(input.kind), kInputKindBits);
   if (input.kind != InputKind::kNone) {
-    writer.write_number(input.source);
+    writer.write_golomb(input.source);
   }
 }
 
-ModelInput read_input(RangeReader& reader, const RecordFormat& format, std::size_t value_index) {
+ModelInput read_input(BitReader& reader, const RecordFormat& format, std::size_t value_index) {
   ModelInput input{static_cast<InputKind>(reader.read_bits(kInputKindBits))};
   if (input.kind != InputKind::kNone) {
-    input.source = static_cast<std::uint8_t>(reader.read_number(kMaxSourceCount));
+    input.source = static_cast<std::uint8_t>(read_number(reader, kMaxSourceCount));
   }
   if (!is_input_available(input, format, value_index)) {
     reader.fail();
@@ -50,17 +60,17 @@ ModelInput read_input(RangeReader& reader, const RecordFormat& format, std::size
   return input;
 }
 
-void write_model(RangeWriter& writer, const ValueModel& model) {
+void write_model(BitWriter& writer, const ValueModel& model) {
   write_input(writer, model.regressor);
   if (model.has_raw_sign()) {
     writer.write_bits(model.radius, kRadiusBits);
   }
-  writer.write_number(model.threshold_count);
+  writer.write_golomb(model.threshold_count);
   if (model.threshold_count != 0) {
     write_input(writer, model.feature);
   }
   for (std::size_t index = 0; index < model.threshold_count; ++index) {
-    writer.write_number(model.thresholds[index] - (index == 0 ? 0 : model.thresholds[index - 1]));
+    writer.write_golomb(model.thresholds[index] - (index == 0 ? 0 : model.thresholds[index - 1]));
   }
   int previous_curve = Distribution().curve;
   for (const Leaf& leaf : std::span(model.leaves).first(model.threshold_count + 1U)) {
@@ -75,23 +85,24 @@ void write_model(RangeWriter& writer, const ValueModel& model) {
   }
 }
 
-ValueModel read_model(RangeReader& reader, const RecordFormat& format, std::size_t value_index) {
+ValueModel read_model(BitReader& reader, const RecordFormat& format, std::size_t value_index) {
   ValueModel model{.regressor = read_input(reader, format, value_index)};
   if (model.has_raw_sign()) {
     model.radius = static_cast<std::uint16_t>(reader.read_bits(kRadiusBits));
   }
-  model.threshold_count = static_cast<std::uint16_t>(reader.read_number(kMaxLeafCount - 1));
+  model.threshold_count = static_cast<std::uint16_t>(read_number(reader, kMaxLeafCount - 1));
   if (model.threshold_count != 0) {
     model.feature = read_input(reader, format, value_index);
   }
   for (std::size_t index = 0; index < model.threshold_count; ++index) {
-    model.thresholds[index] = reader.read_number() + (index == 0 ? 0 : model.thresholds[index - 1]);
+    model.thresholds[index] = read_number(reader) + (index == 0 ? 0 : model.thresholds[index - 1]);
   }
   Word curve = Distribution().curve;
   for (Leaf& leaf : std::span(model.leaves).first(model.threshold_count + 1U)) {
     leaf.slope = model.regressor.kind != InputKind::kNone ? read_rounded(reader) : 0;
     leaf.bias = read_rounded(reader);
-    leaf.distribution.zero_frequency = kZeroFrequencies[reader.read_bits(kZeroFrequencyBits)];
+    leaf.distribution.zero_frequency =
+        kZeroFrequencies[static_cast<std::size_t>(reader.read_bits(kZeroFrequencyBits))];
     curve += static_cast<Word>(read_signed(reader));
     if (curve >= kCurveCount) {
       reader.fail();
@@ -143,16 +154,30 @@ const ValueModel& get_default_model(const RecordFormat& format, std::size_t valu
              : kPlainModel;
 }
 
-void write_table(RangeWriter& writer, const RecordTable& table) {
+void write_table(BitWriter& writer, const RecordTable& table) {
   for (const ValueModel& model : table) {
     write_model(writer, model);
   }
 }
 
 void read_table(RangeReader& reader, const RecordFormat& format, RecordTable& table) {
+  const auto max_bit_count = static_cast<Word>(8 * kMaxValueModelBytes * format.values.size());
+  Word bit_count = reader.read_number(max_bit_count >> kTableSizeOrder) << kTableSizeOrder;
+  bit_count |= reader.read_bits(kTableSizeOrder);
+  std::array<Word, (kMaxValueCount * kMaxValueModelBytes + (1U << kTableSizeOrder)) / 4> words;
+  for (Word first = 0; first < bit_count; first += 32) {
+    words[first / 32] = reader.read_bits(std::min<Word>(bit_count - first, 32));
+  }
+  BitReader bits(std::as_bytes(std::span(words)).first((bit_count + 7) / 8));
   table.resize(format.values.size());
   for (std::size_t index = 0; index < table.size(); ++index) {
-    table[index] = read_model(reader, format, index);
+    table[index] = read_model(bits, format, index);
+  }
+  // An empty table has no bits.
+  if (bit_count == 0) {
+    table.clear();
+  } else if (bits.get_bit_count() != bit_count) {
+    reader.fail();
   }
 }
 

@@ -84,20 +84,6 @@ struct ValueModel {
   std::array<Leaf, kMaxLeafCount> leaves;
 };
 
-// A value with the sign that makes its regressor positive, which is what a leaf predicts.
-struct OrientedValue {
-  Word target = 0;
-  bool is_negative = false;
-};
-
-inline OrientedValue orient_value(bool has_raw_sign, std::int32_t regressor,
-                                  std::int32_t prediction, std::int32_t residual) {
-  const Word value =
-      static_cast<Word>(residual) + (has_raw_sign ? static_cast<Word>(prediction) : 0);
-  const bool is_negative = (has_raw_sign ? static_cast<std::int32_t>(value) : regressor) < 0;
-  return {is_negative ? 0 - value : value, is_negative};
-}
-
 // Writes `input` of the value `value_index` for each row.
 HWY_INLINE HWY_FLATTEN void compute_inputs(ModelInput input, Word radius,
                                            const RecordFormat& format, std::size_t value_index,
@@ -142,11 +128,17 @@ HWY_INLINE HWY_FLATTEN void compute_inputs(ModelInput input, Word radius,
       const Word even_mask = format.has_step_count && !format.is_owned ? 0 : ~Word{0};
       const auto* steps = reinterpret_cast<const Word*>(
           rows.get_residuals(format.has_step_count ? format.column_count : input.source));
+      const auto sum_steps = [=](std::size_t row) {
+        return static_cast<std::int32_t>((residuals[row] * (ages[row] + 1) & even_mask) +
+                                         step_factor * steps[row] *
+                                             ((predictions[row] & even_mask) + residuals[row]));
+      };
+      if (multiplier == 1 && shift == 0) {
+        // The same result without a 64-bit product.
+        return fill_output([=](std::size_t row) { return sum_steps(row) - (sum_steps(row) >> 1); });
+      }
       return fill_output([=](std::size_t row) {
-        const auto sum = static_cast<std::int32_t>(
-            (residuals[row] * (ages[row] + 1) & even_mask) +
-            step_factor * steps[row] * ((predictions[row] & even_mask) + residuals[row]));
-        return (sum * multiplier + (std::int64_t{1} << shift)) >> (shift + 1);
+        return (sum_steps(row) * multiplier + (std::int64_t{1} << shift)) >> (shift + 1);
       });
     }
   }
@@ -172,12 +164,17 @@ inline constexpr std::size_t kAgeRangeCount = 13;
 inline constexpr std::size_t kTablesPerType = 3 + 2 * kAgeRangeCount;
 inline constexpr std::size_t kMaxValueModelBytes = 320;
 
-// The ranges are half octaves: 1, 2, 3, 4-5, 6-7, 8-11, ..., 96-128.
+// Returns an index among the tables of one type. The ranges of age are half octaves: 1, 2, 3, 4-5,
+// 6-7, 8-11, ..., 96-128.
+inline std::size_t locate_type_table(RecordClass record_class, std::size_t age = 1) {
+  const auto clamped = static_cast<Word>(std::min<std::size_t>(age, kMaxBaselineAge - 1));
+  return static_cast<std::size_t>(record_class) +
+         (record_class < RecordClass::kChained ? 0 : 2 * (to_token(clamped) - 1));
+}
+
 inline std::size_t locate_table(const TypePlan& type, RecordClass record_class,
                                 std::size_t age = 1) {
-  const auto clamped = static_cast<Word>(std::min<std::size_t>(age, kMaxBaselineAge - 1));
-  return type.id.index * kTablesPerType + static_cast<std::size_t>(record_class) +
-         (record_class < RecordClass::kChained ? 0 : 2 * (to_token(clamped) - 1));
+  return type.id.index * kTablesPerType + locate_type_table(record_class, age);
 }
 
 inline RecordClass get_table_class(std::size_t table_index) {
@@ -185,7 +182,11 @@ inline RecordClass get_table_class(std::size_t table_index) {
   return static_cast<RecordClass>(offset < 3 ? offset : 4 - offset % 2);
 }
 
-void write_table(RangeWriter& writer, const RecordTable& table);
+// A chunk has the number of a table's bits as a Golomb code of this order, and then those bits in
+// groups of 32.
+inline constexpr unsigned kTableSizeOrder = 8;
+
+void write_table(BitWriter& writer, const RecordTable& table);
 // Fails `reader` if the input is malformed. `table` is valid for `format` in any case.
 void read_table(RangeReader& reader, const RecordFormat& format, RecordTable& table);
 

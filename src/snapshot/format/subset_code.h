@@ -1,128 +1,110 @@
-// Codes a subset of the objects of one type, by the gaps between the ranks of its members.
+// Codes a subset of a set of objects of all types, as one list of gaps.
 //
-// A gap has a Rice code. The end of the list has the probability of all gaps that would exceed the
-// set, so no count is sent. A dense subset lists the objects that it lacks.
+// Each object has a weight that depends on its type: the bits that it costs not to be a member. The
+// objects lie on a line in index order, each as long as its weight. The distance from one member to
+// the next then has an exponential distribution, whatever the types between them are. The end of
+// the list has the probability of all distances beyond the line, so no count is sent.
 #pragma once
 
+#include <bit>
+
+#include "snapshot/format/codec_plan.h"
 #include "snapshot/format/range_coder.h"
 #include "world/bit_set.h"
 
 namespace tickwire {
 
-// The density of a recurring subset, which both sides learn from its earlier values.
-struct SubsetModel {
-  static constexpr unsigned kDensityBits = 24;
-  static constexpr std::uint32_t kFullDensity = 1U << kDensityBits;
+// Weights and distances are in units of 2^-kWeightBits bits.
+inline constexpr unsigned kWeightBits = 20;
+inline constexpr std::uint32_t kMinWeight = 16;
+inline constexpr std::uint32_t kMaxWeight = 8 << kWeightBits;
+// A longer distance is split, which keeps a symbol within 2^kGapUnitBits units.
+inline constexpr unsigned kMaxGapBits = 20;
+inline constexpr std::uint64_t kMaxGap = std::uint64_t{kMaxGapBits} << kWeightBits;
+inline constexpr unsigned kGapUnitBits = kWeightBits + kMaxGapBits + 1;
 
-  void record_sample(std::uint32_t sample) {
-    const auto difference = static_cast<std::int32_t>(sample - density);
-    density += static_cast<std::uint32_t>(difference >> std::bit_width(sample_count));
-    sample_count += sample_count < 16 ? 1 : 0;
-  }
-
-  std::uint32_t density = 0;
-  std::uint32_t sample_count = 0;
-};
-
-inline std::uint32_t compute_density(std::size_t member_count, std::size_t set_size) {
-  return static_cast<std::uint32_t>((member_count << SubsetModel::kDensityBits) / set_size);
+// Returns the units of all distances from `gap` on, which halve with each bit of distance and are
+// linear in between. Requires `gap <= kMaxGap`.
+inline std::uint64_t count_tail_units(std::uint64_t gap) {
+  return ((std::uint64_t{2} << kWeightBits) - (gap & make_low_mask(kWeightBits)))
+         << (kMaxGapBits - (gap >> kWeightBits));
 }
 
-struct GapCode {
-  static constexpr unsigned kOrderBits = 4;
-  // A longer run of zeros is split, which keeps a symbol within 2^32 units.
-  static constexpr unsigned kMaxQuotient = 14;
-  // That of a subset which names its own code, because the model's would be much longer.
-  static constexpr std::uint32_t kExplicitProbability = make_probability(128);
-
-  static GapCode select_for_density(std::uint32_t density) {
-    const std::uint32_t listed = std::min(density, SubsetModel::kFullDensity - density);
-    const auto width = static_cast<unsigned>(std::bit_width(listed + listed / 4));
-    return {std::min(SubsetModel::kDensityBits - width, 15U), listed != density};
-  }
-
-  [[nodiscard]] unsigned get_unit_bits() const { return order + kMaxQuotient + 1; }
-  [[nodiscard]] std::size_t get_max_gap() const { return std::size_t{kMaxQuotient} << order; }
-  // Returns the units of all gaps from `gap` on. Requires `gap <= get_max_gap()`.
-  [[nodiscard]] std::uint64_t count_tail_units(std::size_t gap) const {
-    return ((std::uint64_t{2} << order) - (gap & make_low_mask(order)))
-           << (kMaxQuotient - (gap >> order));
-  }
-  [[nodiscard]] std::uint64_t count_gap_units(std::size_t gap) const {
-    return std::uint64_t{1} << (kMaxQuotient - (gap >> order));
-  }
-  [[nodiscard]] std::size_t estimate_bits(std::size_t member_count, std::size_t set_size) const {
-    const std::size_t listed_count = is_inverted ? set_size - member_count : member_count;
-    return listed_count * (order + 1) + ((set_size - listed_count) >> order);
-  }
-
-  unsigned order = 0;
-  bool is_inverted = false;
-};
-
-// `members` is a subset of `set`, and `slots` lists it. This is inline so that the instruction set
-// of its caller applies.
-HWY_INLINE HWY_FLATTEN void write_subset(RangeWriter& writer, SubsetModel& model, ConstMaskSpan set,
-                                         const std::uint64_t* members,
-                                         std::span<const std::uint16_t> slots) {
-  constexpr std::size_t kExplicitCodeBits = 14;
-  std::array<std::uint16_t, kMaxBlockCount> block_ranks;
-  std::size_t set_size = 0;
-  for (std::size_t block = 0; block < set.size(); ++block) {
-    block_ranks[block] = static_cast<std::uint16_t>(set_size);
-    set_size += static_cast<std::size_t>(std::popcount(set[block]));
-  }
-  const std::size_t member_count = slots.size();
-  if (set_size == 0) {
-    return;
-  }
-  const std::uint32_t density = compute_density(member_count, set_size);
-  const GapCode best = GapCode::select_for_density(density);
-  GapCode code = GapCode::select_for_density(model.density);
-  const bool is_explicit = code.estimate_bits(member_count, set_size) >
-                           best.estimate_bits(member_count, set_size) + kExplicitCodeBits;
-  writer.write_flag(is_explicit, GapCode::kExplicitProbability);
-  if (is_explicit) {
-    code = best;
-    model.sample_count = 0;
-    writer.write_bits(2 * code.order + (code.is_inverted ? 1 : 0), GapCode::kOrderBits + 1);
-  }
-  model.record_sample(density);
-  // Returns the rest of `gap`, which is below the longest.
-  const auto split_gap = [&](std::size_t gap) {
-    for (; gap >= code.get_max_gap(); gap -= code.get_max_gap()) {
-      writer.write_units(0, code.count_tail_units(code.get_max_gap()), code.get_unit_bits());
-    }
-    return gap;
-  };
-  std::size_t next_rank = 0;
-  const auto write_slot = [&](std::size_t slot) {
-    const std::size_t rank =
-        block_ranks[slot / 64] +
-        static_cast<std::size_t>(std::popcount(set[slot / 64] & make_low_mask(slot % 64)));
-    const std::size_t gap = split_gap(rank - next_rank);
-    writer.write_units(code.count_tail_units(gap + 1), code.count_gap_units(gap),
-                       code.get_unit_bits());
-    next_rank = rank + 1;
-  };
-  if (!code.is_inverted) {
-    for (const std::size_t slot : slots) {
-      write_slot(slot);
-    }
-  }
-  for (std::size_t block = 0; code.is_inverted && block < set.size(); ++block) {
-    for (std::uint64_t bits = set[block] ^ members[block]; bits != 0; bits &= bits - 1) {
-      write_slot(block * 64 + static_cast<std::size_t>(std::countr_zero(bits)));
-    }
-  }
-  writer.write_units(0, code.count_tail_units(split_gap(set_size - next_rank)),
-                     code.get_unit_bits());
+// A subset names its own weights, in half octaves, if those of its model would cost much more.
+inline constexpr std::uint32_t kExplicitWeightsProbability = make_probability(128);
+inline constexpr unsigned kWeightLevelBits = 6;
+constexpr std::uint32_t get_level_weight(unsigned level) {
+  return static_cast<std::uint32_t>(std::min<std::uint64_t>(
+      std::uint64_t{kMinWeight / 2 * (2 + level % 2)} << level / 2, kMaxWeight));
 }
 
-// Overwrites `members`, which has the size of `set`, with a subset of `set`.
-void read_subset(RangeReader& reader, SubsetModel& model, ConstMaskSpan set, MaskSpan members);
+// The share of a set's objects that are members, in units of 2^-kDensityBits.
+inline constexpr unsigned kDensityBits = 24;
+inline std::uint32_t compute_density(std::uint64_t member_count, std::uint64_t object_count) {
+  return static_cast<std::uint32_t>((member_count << kDensityBits) / object_count);
+}
+// Returns about `-log2(1 - density)`, from kMinWeight to kMaxWeight.
+[[nodiscard]] std::uint32_t compute_weight(std::uint32_t density);
 
-// Returns the set of all slots of a type.
-[[nodiscard]] ConstMaskSpan get_all_slots(const TypeRange& range);
+// The densities of a recurring subset, which both sides learn from its earlier values.
+class SubsetModel {
+ public:
+  struct TypeModel {
+    // For a subset that collects the members of `tick_count` ticks.
+    [[nodiscard]] std::uint32_t get_weight(std::uint32_t tick_count) const {
+      return std::min(weight * tick_count, kMaxWeight);
+    }
+
+    std::uint32_t weight = kMinWeight;
+    std::uint32_t density : 29 = 0;
+    std::uint32_t update_count : 3 = 0;
+    // These two are sums since the last update. The caller of `start_sample` adds to them.
+    std::uint32_t member_count = 0;
+    std::uint32_t object_tick_count = 0;
+  };
+
+  void reset(std::size_t type_count) {
+    types.assign(type_count, {});
+    sample_count_ = 0;
+    was_explicit_ = false;
+  }
+
+  // Returns false for a single subset with explicit weights, as after a teleport, which says
+  // nothing about the next ones. Otherwise the caller adds the counts and calls `finish_sample`.
+  bool start_sample(bool is_explicit) {
+    const bool was_explicit = std::exchange(was_explicit_, is_explicit);
+    if (is_explicit && was_explicit && sample_count_ >= kUpdateInterval) [[unlikely]] {
+      discard_samples();
+    }
+    return was_explicit || !is_explicit || sample_count_ == 0;
+  }
+  void finish_sample() {
+    ++sample_count_;
+    if (sample_count_ % kUpdateInterval == 0 || (sample_count_ & (sample_count_ - 1)) == 0) {
+      update_weights();
+    }
+  }
+
+  std::vector<TypeModel> types;
+
+ private:
+  static constexpr std::uint32_t kUpdateInterval = 16;
+
+  void discard_samples();
+  void update_weights();
+
+  std::uint32_t sample_count_ = 0;
+  bool was_explicit_ = false;
+};
+
+// These two overwrite `members` with a subset of `set`. Both masks have a bit for every index.
+void read_subset(RangeReader& reader, const CodecPlan& plan, SubsetModel& model,
+                 std::uint32_t tick_count, ConstMaskSpan set, MaskSpan members);
+// For a subset without a model, which always names its weights.
+void read_explicit_subset(RangeReader& reader, const CodecPlan& plan, ConstMaskSpan set,
+                          MaskSpan members);
+
+// Returns the set of all indices.
+[[nodiscard]] ConstMaskSpan get_all_indices(const CodecPlan& plan);
 
 }  // namespace tickwire

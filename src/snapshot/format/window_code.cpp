@@ -14,7 +14,8 @@ namespace {
 constexpr std::size_t kMaxPendingCount = 32;
 constexpr std::size_t kMaxSegmentCount = 4096;
 constexpr std::size_t kMaxUnknownCount = 1 << 16;
-constexpr std::size_t kMaxEliminationSteps = 1 << 21;
+constexpr std::size_t kMaxMatrixWordCount = 1 << 18;
+constexpr std::size_t kMaxEliminationSteps = 1 << 23;  // XORs of one word.
 
 // In a block of at least this size, only bytes whose offsets are equal modulo a power of 2 are
 // added. That splits the receiver's equations into independent systems, which are far quicker to
@@ -23,14 +24,17 @@ constexpr std::size_t kMinLanedBlockSize = 64;
 constexpr std::size_t kMinLaneCount = 8;
 constexpr std::size_t kMinRowCount = 24;  // Of each lane, if there are more than kMinLaneCount.
 
+std::size_t count_lanes(std::size_t block_size) {
+  return block_size >= kMinLanedBlockSize
+             ? std::max(std::bit_floor(block_size / kMinRowCount), kMinLaneCount)
+             : 1;
+}
+
 // Calls `visit(older_offset, block_offset, size)` for each run of older bytes, the newest segment
 // first. Requires a block.
 template <class Visitor>
 void for_each_run(std::size_t older_size, std::size_t block_size, Tick tick, Visitor visit) {
-  const std::size_t lane_count =
-      block_size >= kMinLanedBlockSize
-          ? std::max(std::bit_floor(block_size / kMinRowCount), kMinLaneCount)
-          : 1;
+  const std::size_t lane_count = count_lanes(block_size);
   const std::size_t row_count = block_size / lane_count;
   const std::size_t period = row_count * lane_count;
   for (std::size_t end = older_size; end > 0;) {
@@ -47,52 +51,84 @@ void for_each_run(std::size_t older_size, std::size_t block_size, Tick tick, Vis
 
 // The sum of some unknown bytes.
 struct Equation {
-  std::vector<std::uint32_t> unknowns;  // Ascending.
+  std::vector<std::uint32_t> unknowns;
   std::byte sum{};
 };
 
-// Gaussian elimination over GF(2). The equations are sparse, and mostly stay so.
+// Gaussian elimination over GF(2). Each equation has the unknowns of one lane, so a row is a bit
+// set of only that lane's unknowns.
 class EquationSystem {
  public:
-  explicit EquationSystem(std::size_t unknown_count) : pivots_(unknown_count) {}
+  static std::size_t count_row_words(std::size_t unknown_count, std::size_t lane_count) {
+    return unknown_count / lane_count / 64 + 1;
+  }
 
-  void add_equation(Equation equation) {
-    while (!equation.unknowns.empty() && step_count_ < kMaxEliminationSteps) {
-      Equation& pivot = pivots_[equation.unknowns.back()];
-      if (pivot.unknowns.empty()) {
-        pivot = std::move(equation);
-        ++rank_;
-        return;
+  EquationSystem(std::size_t unknown_count, std::size_t lane_count)
+      : lane_count_(lane_count),
+        row_(count_row_words(unknown_count, lane_count)),
+        pivot_rows_(unknown_count * row_.size()),
+        pivot_sums_(unknown_count) {}
+
+  void add_equation(const Equation& equation) {
+    if (equation.unknowns.empty() || is_solved() || step_count_ >= kMaxEliminationSteps) {
+      return;
+    }
+    const std::size_t lane = equation.unknowns.front() % lane_count_;
+    std::ranges::fill(row_, 0);
+    for (const std::uint32_t unknown : equation.unknowns) {
+      row_[unknown / lane_count_ / 64] ^= std::uint64_t{1} << (unknown / lane_count_ % 64);
+    }
+    std::byte sum = equation.sum;
+    for (std::size_t word = row_.size(); word-- > 0;) {
+      while (row_[word] != 0) {
+        const auto bit = static_cast<std::size_t>(std::bit_width(row_[word])) - 1;
+        const std::size_t unknown = (64 * word + bit) * lane_count_ + lane;
+        std::uint64_t* const pivot = &pivot_rows_[unknown * row_.size()];
+        if (pivot[word] == 0) {
+          std::ranges::copy(row_, pivot);
+          pivot_sums_[unknown] = sum;
+          ++rank_;
+          return;
+        }
+        for (std::size_t index = 0; index <= word; ++index) {
+          row_[index] ^= pivot[index];
+        }
+        sum ^= pivot_sums_[unknown];
+        step_count_ += word + 1;
       }
-      step_count_ += equation.unknowns.size() + pivot.unknowns.size();
-      difference_.clear();
-      std::ranges::set_symmetric_difference(equation.unknowns, pivot.unknowns,
-                                            std::back_inserter(difference_));
-      equation.unknowns.swap(difference_);
-      equation.sum ^= pivot.sum;
     }
   }
 
   // Returns false, and appends nothing, unless the solution is unique.
   bool append_solution(Bytes& output) const {
-    if (rank_ < pivots_.size()) {
+    if (!is_solved()) {
       return false;
     }
     const std::size_t first = output.size();
-    for (const Equation& pivot : pivots_) {
-      std::byte value = pivot.sum;
-      for (const std::uint32_t unknown :
-           std::span(pivot.unknowns).first(pivot.unknowns.size() - 1)) {
-        value ^= output[first + unknown];
+    output.resize(first + pivot_sums_.size());
+    // The byte of a row's last unknown is still 0 when that row is summed.
+    for (std::size_t unknown = 0; unknown < pivot_sums_.size(); ++unknown) {
+      const std::byte* const lane_bytes = &output[first + unknown % lane_count_];
+      std::byte value = pivot_sums_[unknown];
+      for (std::size_t word = 0; word < row_.size(); ++word) {
+        for (auto bits = pivot_rows_[unknown * row_.size() + word]; bits != 0; bits &= bits - 1) {
+          value ^= lane_bytes[(64 * word + static_cast<std::size_t>(std::countr_zero(bits))) *
+                              lane_count_];
+        }
       }
-      output.push_back(value);
+      output[first + unknown] = value;
     }
     return true;
   }
 
  private:
-  std::vector<Equation> pivots_;  // By their last unknown.
-  std::vector<std::uint32_t> difference_;
+  [[nodiscard]] bool is_solved() const { return rank_ == pivot_sums_.size(); }
+
+  std::size_t lane_count_;
+  std::vector<std::uint64_t> row_;
+  // Both are indexed by a row's last unknown. A row of zeros is unused.
+  std::vector<std::uint64_t> pivot_rows_;
+  Bytes pivot_sums_;
   std::size_t rank_ = 0;
   std::size_t step_count_ = 0;
 };
@@ -135,13 +171,20 @@ bool WindowDecoder::decode_block(ByteSpan block, Tick tick, std::size_t start,
 bool WindowDecoder::solve_blocks(std::size_t end, Bytes& stream) const {
   const std::size_t known_size = stream.size();
   std::size_t equation_count = 0;
+  std::size_t lane_count = kMaxUnknownCount;
   for (const Block& block : blocks_) {
-    equation_count += block.get_end() <= end ? block.bytes.size() : 0;
+    if (block.get_end() <= end) {
+      equation_count += block.bytes.size();
+      lane_count = std::min(lane_count, count_lanes(block.bytes.size()));
+    }
   }
-  if (equation_count < end - known_size || end - known_size > kMaxUnknownCount) {
+  const std::size_t unknown_count = end - known_size;
+  if (equation_count < unknown_count || unknown_count > kMaxUnknownCount ||
+      unknown_count * EquationSystem::count_row_words(unknown_count, lane_count) >
+          kMaxMatrixWordCount) {
     return false;
   }
-  EquationSystem system(end - known_size);
+  EquationSystem system(unknown_count, lane_count);
   for (const Block& block : blocks_) {
     if (block.get_end() > end) {
       continue;
@@ -160,8 +203,7 @@ bool WindowDecoder::solve_blocks(std::size_t end, Bytes& stream) const {
     for_each_run(block.older_size, block.bytes.size(), block.tick, add_run);
     for (std::size_t row = 0; row < equations.size(); ++row) {
       equations[row].sum ^= block.bytes[row];
-      std::ranges::reverse(equations[row].unknowns);
-      system.add_equation(std::move(equations[row]));
+      system.add_equation(equations[row]);
     }
   }
   return system.append_solution(stream);

@@ -15,6 +15,32 @@
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
+using MaskTag = hn::CappedTag<std::uint64_t, kMaskPadding>;
+using MaskVector = hn::Vec<MaskTag>;
+
+// Reads and writes up to kMaskPadding words past the masks.
+template <class Combine, class... Source>
+HWY_INLINE void combine_masks(std::size_t block_count, std::uint64_t* output, Combine combine,
+                              const Source*... sources) {
+  const MaskTag tag;
+  for (std::size_t block = 0; block < block_count; block += hn::Lanes(tag)) {
+    hn::StoreU(combine(hn::LoadU(tag, sources + block)...), tag, output + block);
+  }
+}
+
+HWY_INLINE void intersect_masks(std::size_t block_count, const std::uint64_t* left,
+                                const std::uint64_t* right, std::uint64_t* output) {
+  combine_masks(
+      block_count, output, [](MaskVector a, MaskVector b) HWY_ATTR { return a & b; }, left, right);
+}
+
+HWY_INLINE void subtract_masks(std::size_t block_count, const std::uint64_t* left,
+                               const std::uint64_t* right, std::uint64_t* output) {
+  combine_masks(
+      block_count, output, [](MaskVector a, MaskVector b) HWY_ATTR { return hn::AndNot(b, a); },
+      left, right);
+}
+
 // Adds the slots whose value has a bit of `value_mask` to `nonzero`.
 HWY_INLINE void add_nonzero_slots(const std::int32_t* values, std::uint32_t value_mask,
                                   MaskSpan nonzero) {
@@ -106,17 +132,44 @@ HWY_INLINE std::span<std::uint16_t> list_bits(ConstMaskSpan mask, std::uint16_t*
 HWY_INLINE std::span<std::uint16_t> list_sparse_bits(ConstMaskSpan mask, std::uint16_t* output) {
   std::uint16_t* end = output;
 #if HWY_TARGET == HWY_AVX3_DL
-  const hn::Full256<std::uint16_t> tag;
-  auto first = hn::Zero(tag);
-  for (const std::uint64_t& word : mask) {
-    if (HWY_LIKELY(std::popcount(word) <= 16)) {
-      const hn::Vec512<std::uint8_t> positions{locate_bits(word)};
-      hn::StoreU(hn::PromoteTo(tag, hn::LowerHalf(hn::LowerHalf(positions))) + first, tag, end);
-      end += std::popcount(word);
-    } else {
-      end = append_word_bits(word, static_cast<std::size_t>(&word - mask.data()) * 64, end);
+  // The first step collects the bytes that are not zero, and the second lists their bits.
+  const hn::Full512<std::uint16_t> tag;
+  std::array<std::uint8_t, kMaxBlockCount * 8 + 64> bytes;
+  std::array<std::uint16_t, kMaxBlockCount * 8 + 64> first_indices;  // Of those bytes.
+  std::size_t byte_count = 0;
+  for (std::size_t block = 0; block < mask.size(); block += 8) {
+    const auto word_count = static_cast<unsigned>(std::min<std::size_t>(mask.size() - block, 8));
+    const __m512i words = _mm512_maskz_mov_epi64(static_cast<__mmask8>(make_low_mask(word_count)),
+                                                 _mm512_loadu_si512(mask.data() + block));
+    const std::uint64_t occupied = _mm512_test_epi8_mask(words, words);
+    _mm512_storeu_si512(&bytes[byte_count], compress_bytes(words, occupied));
+    const __m512i offsets = locate_bits(occupied);
+    const auto first = hn::Set(tag, static_cast<std::uint16_t>(block * 64));
+    hn::StoreU(hn::ShiftLeft<3>(widen_half(offsets, false)) + first, tag,
+               &first_indices[byte_count]);
+    if (HWY_UNLIKELY(std::popcount(occupied) > 32)) {
+      hn::StoreU(hn::ShiftLeft<3>(widen_half(offsets, true)) + first, tag,
+                 &first_indices[byte_count + 32]);
     }
-    first = first + hn::Set(tag, 64);
+    byte_count += static_cast<std::size_t>(std::popcount(occupied));
+  }
+  for (std::size_t first = 0; first < byte_count; first += 8) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, &bytes[first], sizeof word);
+    word &= ~std::uint64_t{0} >> (64 - 8 * std::min<std::size_t>(byte_count - first, 8));
+    const __m512i positions = locate_bits(word);
+    const auto table = hn::LoadDup128(tag, &first_indices[first]);
+    const auto store_half = [&](bool is_upper) HWY_ATTR {
+      const auto half = widen_half(positions, is_upper);
+      const hn::Vec512<std::uint16_t> bases{
+          _mm512_permutexvar_epi16(hn::ShiftRight<3>(half).raw, table.raw)};
+      hn::StoreU(bases | (half & hn::Set(tag, 7)), tag, end + (is_upper ? 32 : 0));
+    };
+    store_half(false);
+    if (HWY_UNLIKELY(std::popcount(word) > 32)) {
+      store_half(true);
+    }
+    end += std::popcount(word);
   }
 #else
   // The first step lists the bytes that are not zero.

@@ -32,6 +32,7 @@ template <class Value>
 class UninitializedBuffer {
  public:
   [[nodiscard]] std::size_t get_size() const { return size_; }
+  [[nodiscard]] Value* get_data() const { return values_.get(); }
 
   // Discards the content if the buffer has to grow.
   Value* reserve(std::size_t size) {

@@ -116,7 +116,9 @@ void LinkEstimator::rebase() {
 }
 
 TimePoint LinkEstimator::predict_idle_time(double rate, bool has_queue) const {
-  TimePoint idle_time = previous_send_time_ + (has_queue ? delay_ - base_delay_ : 0s);
+  const bool has_delay_sample = base_delay_ != Duration::max();
+  TimePoint idle_time =
+      previous_send_time_ + (has_queue && has_delay_sample ? delay_ - base_delay_ : 0s);
   for (PacketNumber number = newest_reported_ + 1; number <= newest_sent_; ++number) {
     const SentPacket& sent = get_sent(number);
     const auto size = static_cast<double>(count_bytes(get_sent(number - 1), sent));
@@ -201,8 +203,11 @@ void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber numbe
       report.burst_rate == 0
           ? 0s
           : from_seconds(static_cast<double>(byte_count) / (report.burst_rate * kBurstRateUnit));
-  stalls_.record_delay(delay_, std::min(delay_change, receive_gap - busy_time), hold_time_,
-                       previous_send_time_ + send_gap);
+  // One retransmission leaves no queue, so fewer snapshots would not shorten it.
+  const Duration retransmission_time = is_retransmitting_ ? 3 * base_round_trip_time_ / 2 : 0s;
+  stalls_.record_delay(delay_,
+                       std::min(delay_change, receive_gap - busy_time) - retransmission_time,
+                       hold_time_, previous_send_time_ + send_gap);
   jitter_ += (std::min<Duration>(std::chrono::abs(delay_change), 30ms) - jitter_) / 32;
 
   interval_.duration += receive_gap;
@@ -217,7 +222,7 @@ void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber numbe
   stalls_.record_loss(sent_count, received_count, previous_send_time_);
   // A stall that drains between two reports shows no delay step, only a silence without a loss.
   if (received_count >= sent_count) {
-    stalls_.record_queue_delay(reported_silence_, previous_send_time_);
+    stalls_.record_queue_delay(reported_silence_ - retransmission_time, previous_send_time_);
   }
 }
 
@@ -251,6 +256,7 @@ LinkSample LinkEstimator::finish_interval() {
       .send_rate = sent_bytes / to_seconds(std::max(interval_.send_duration, kReportTimeUnit)),
       .delivery_rate = sent_bytes * std::min(received_share, 1.0) / to_seconds(interval_.duration),
       .burst_rate = previous_report_->burst_rate * kBurstRateUnit,
+      .mean_datagram_size = sent_bytes / static_cast<double>(interval_.sent_count),
       .has_truncation = interval_.has_truncation};
   // A queue that drains at the usual capacity results from sending too much, and is no stall.
   if (const double capacity = std::max(capacity_, sample.burst_rate);

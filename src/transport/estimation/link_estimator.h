@@ -28,6 +28,7 @@ struct LinkSample {
   // LinkReport::burst_rate, in bytes per second. It is the capacity of a plain bottleneck, but
   // jitter lowers it and a traffic shaper raises it.
   double burst_rate = 0;
+  double mean_datagram_size = 0;
   bool has_truncation = false;  // A report had LinkReport::is_truncating.
 };
 
@@ -57,6 +58,8 @@ class LinkEstimator {
   void set_has_spare_capacity(bool has_room) { has_spare_capacity_ = has_room; }
   // Sets the usual capacity of the link in bytes per second, or 0 if it is unknown.
   void set_capacity(double capacity) { capacity_ = capacity; }
+  // Tells whether the path repeats a lost datagram, and holds the later ones back, as TCP does.
+  void set_retransmitting(bool is_retransmitting) { is_retransmitting_ = is_retransmitting; }
   // Takes the delay of the last sample for the base delay: the path has become longer.
   void rebase();
 
@@ -122,6 +125,7 @@ class LinkEstimator {
   Interval interval_;
   Duration delay_{};  // One way, plus an unknown constant.
   bool has_spare_capacity_ = true;
+  bool is_retransmitting_ = false;
   double capacity_ = 0;
   Duration sample_delay_{};
   Duration level_delay_{};  // The first of the latest samples whose delays are about equal.

@@ -43,10 +43,13 @@ struct LinkState {
   Duration idle_time{};       // Since the last datagram was sent.
   std::size_t max_shard_size = 0;
   PacketNumber last_shard_packet = 0;  // A lower bound for the last unsent shard's number.
-  bool has_queue = false;              // The modelled queue is longer than one tick.
+  // Datagrams arrive sooner than the capacity explains, and no consecutive shards measure it.
+  bool is_capacity_stale = false;
+  bool has_queue = false;  // The modelled queue is longer than one tick.
   bool has_event_backlog = false;
   bool has_message_credit = true;  // Datagrams without a snapshot have not used up their share.
   bool has_unsent_shards = false;
+  bool alternates_paths = false;  // A second path takes every second snapshot.
 
   // False if the link's rate changes faster than the budget can follow, and its queue does not
   // overflow. The time that datagrams spend in flight then limits the snapshots.

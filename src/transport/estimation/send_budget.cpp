@@ -22,6 +22,8 @@ constexpr double kMaxBlockLossDecrease = 0.25;
 constexpr Duration kMaxOverflowSampleDuration = 300ms;
 
 constexpr Duration kMinQueueThreshold = 10ms;
+constexpr Duration kMaxReorderDelay = 60ms;
+constexpr double kMaxOutageDeliveryShare = 0.6;
 constexpr double kOverrunFactor = 3;
 constexpr double kOverflowDecrease = 0.7;  // Per sample.
 // The share of the measured capacity at which the rate settles.
@@ -116,6 +118,8 @@ bool SendBudget::is_near_capacity(const LinkSample& sample) const {
 }
 
 void SendBudget::update_capacity(const LinkSample& sample) {
+  is_capacity_stale_ = capacity_ > 0 && sample.burst_rate == 0 &&
+                       2 * to_seconds(sample.queue_delay) * capacity_ < sample.mean_datagram_size;
   if (sample.burst_rate == 0) {
     // Snapshots of one shard give no capacity sample, so let the estimate grow in case the link is
     // faster.
@@ -136,6 +140,7 @@ void SendBudget::fill_state(LinkState& state, TimePoint now) const {
   state.usable_rate = capacity_ == 0 ? rate_ : std::min(rate_, capacity_ * usable_share);
   state.mean_rate = mean_rate_;
   state.long_term_rate = long_term_rate_;
+  state.is_capacity_stale = is_capacity_stale_;
   state.has_queue = !has_credit(now);
   state.has_event_backlog = has_event_backlog();
 }
@@ -157,9 +162,14 @@ void SendBudget::raise_rate(const LinkSample& sample) {
 
 void SendBudget::lower_rate(const LinkSample& sample) {
   // The link may have been idle for a part of the first congested sample.
-  const double capacity = constant_delay_period_
-                              ? (sample.delivery_rate + rate_ / kCapacityShare) / 2
-                              : std::max(sample.delivery_rate, std::min(rate_, sample.burst_rate));
+  double capacity = constant_delay_period_
+                        ? (sample.delivery_rate + rate_ / kCapacityShare) / 2
+                        : std::max(sample.delivery_rate, std::min(rate_, sample.burst_rate));
+  // In an outage, the one datagram that arrives may be a reordered one, whose delay is no queue.
+  if (!constant_delay_period_ && sample.queue_delay < kMaxReorderDelay &&
+      sample.delivery_rate < kMaxOutageDeliveryShare * sample.send_rate) {
+    capacity = std::max(capacity, std::min(rate_, sample.send_rate));
+  }
   if (!is_queue_delay_constant(sample)) {
     constant_delay_period_ = {sample, rate_};
   }

@@ -43,7 +43,7 @@ class SendBudget {
   bool check_credit_after(std::size_t size, TimePoint now, Duration max_queue);
   void charge(std::size_t size, TimePoint now);
 
-  // Sets the rates, `has_queue` and `has_event_backlog`.
+  // Sets the rates, `is_capacity_stale`, `has_queue` and `has_event_backlog`.
   void fill_state(LinkState& state, TimePoint now) const;
   // In bytes per second.
   [[nodiscard]] double get_rate() const { return rate_; }
@@ -77,6 +77,7 @@ class SendBudget {
   double capacity_ = 0;        // From the gaps between shards, or 0 before the first.
   double growth_ = 0.25;       // Per sample.
   TimePoint idle_time_ = TimePoint::min();
+  bool is_capacity_stale_ = false;
   bool was_limited_ = false;  // Since the last sample.
   EventLoad event_load_ = EventLoad::kTail;
   double reserve_rate_ = kMaxReserveRate;

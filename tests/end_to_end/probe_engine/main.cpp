@@ -123,6 +123,10 @@ std::string run_backend_command(const tw_call& call, const std::string& command)
   if (command == "show-0" || command == "show-1") {
     const tw_object_id secret = get_object(kSecretType, command == "show-0" ? 0 : 1);
     require_ok(tw_server_set_visible_objects(server, 0, kSecretType, &secret, 1));
+  } else if (command == "follow") {
+    const tw_object_id secret = get_object(kSecretType, 0);
+    require_ok(tw_server_set_visible_objects(server, 3, kSecretType, &secret, 1));
+    require_ok(tw_server_follow_player(server, 0, 3, 0, 0));
   } else if (command == "kick") {
     require_ok(tw_server_kick(server, 0));
   } else if (command == "log") {

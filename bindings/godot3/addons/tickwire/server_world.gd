@@ -19,6 +19,9 @@ func set_group(id, group) -> void:
 func set_viewer(player, avatar, group = 0) -> void:
 	_library.run("set_viewer", [_handle, player, avatar, group])
 
+func follow_player(player, followed_player, group = 0, shares_owner_fields = false) -> void:
+	_library.run("follow_player", [_handle, player, followed_player, group, int(shares_owner_fields)])
+
 # Returns [avatar, group].
 func get_viewer(player):
 	return _library.run("get_viewer", [_handle, player])

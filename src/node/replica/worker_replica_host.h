@@ -1,0 +1,54 @@
+// Connects a Replica to the services of its worker, which are the same in each of its stages.
+#pragma once
+
+#include "node/outbox/outbox_writer.h"
+#include "node/placement/replica_placer.h"
+#include "node/sessions/client_gateway.h"
+#include "node/voting/voter_table.h"
+#include "node/voting/witness_placer.h"
+#include "replication/replica_host.h"
+
+namespace tickwire {
+
+// The parts of a worker that all its replicas use.
+struct ReplicaServices {
+  WorkerContext& context;
+  ClientGateway& gateway;
+  VoterTable& voters;
+  OutboxWriter& outbox;
+  ReplicaPlacer& replica_placer;
+  WitnessPlacer& witness_placer;
+  std::function<StandbyRank()> get_takeover_rank;  // See ReplicaHost.
+};
+
+class WorkerReplicaHost : public ReplicaHost {
+ public:
+  void send_message(const ReplicaEndpoint& destination, ByteSpan message) override;
+  void find_standby(const StandbyRequest& request, StandbyCallback callback) override;
+  void find_witness(const WitnessRequest& request, WitnessCallback callback) override;
+  ZoneSizes get_zone_sizes() override { return services_.witness_placer.get_zone_sizes(); }
+  void register_match(const MatchRecord& record, RegistrationCallback callback) override;
+  EntropySource& get_entropy() override { return worker_.io.get_entropy(); }
+  StandbyRank get_takeover_rank() override { return services_.get_takeover_rank(); }
+  TimePoint get_client_receive_time() override {
+    return services_.gateway.get_session_receive_time();
+  }
+  bool has_slow_probes() override { return worker_.peer_delay.is_suspected(); }
+  bool has_local_queue() override { return worker_.peer_delay.has_queue(worker_.get_now()); }
+  WallTime get_wall_time() override { return worker_.io.get_wall_time(); }
+  Duration measure_send_delay() override { return worker_.io.read_clock() - worker_.get_now(); }
+
+ protected:
+  // Allocates the replica's id, whose voter must be created next. `services` must outlive the host.
+  WorkerReplicaHost(const ReplicaServices& services, const ReplicaDescription& description);
+
+  const ReplicaServices& services_;
+  WorkerContext& worker_ = services_.context;
+  const ReplicaId id_;
+  const MatchSpec spec_;
+
+ private:
+  std::shared_ptr<void> lifetime_ = std::make_shared<bool>();  // Expires with this object.
+};
+
+}  // namespace tickwire

@@ -1,0 +1,150 @@
+#include "node/requests/segment_fetcher.h"
+
+#include "node/requests/match_resolution.h"
+#include "node/services/control.h"
+#include "node/services/node_list.h"
+#include "node/services/scatter_gather.h"
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kCallTimeout = 300ms;
+// By this time after its end, a match's replicas have encoded their last segment.
+constexpr Duration kLastSegmentTimeout = 5s;
+constexpr Duration kMaxBroadcastOverhang =
+    kLastSegmentTimeout + std::chrono::seconds(kMaxBroadcastDelaySeconds) + kSegmentRetention;
+
+}  // namespace
+
+void SegmentFetcher::fetch_catalog(const BroadcastId& broadcast,
+                                   Callback<const SegmentCatalog&> callback) {
+  const auto [entry, is_new] = searches_.try_emplace(broadcast);
+  if (entry->second.catalog) {
+    callback(*entry->second.catalog);
+    return;
+  }
+  entry->second.callbacks.push_back(std::move(callback));
+  if (!is_new) {
+    return;
+  }
+  resolve_match(context_, locator_, {broadcast.match_id, broadcast.incarnation},
+                [this, broadcast](const ResolvedMatch& match) {
+                  using State = ResolvedMatch::State;
+                  if (match.state == State::kAbsent || match.state == State::kUnknown) {
+                    const bool is_absent = match.state == State::kAbsent;
+                    finish_search(broadcast,
+                                  {.is_complete = is_absent, .is_match_over = is_absent});
+                  } else {
+                    query_replicas(broadcast, match.record);
+                  }
+                });
+}
+
+void SegmentFetcher::query_replicas(const BroadcastId& broadcast, const MatchConfig& record) {
+  const Duration time_since_end =
+      record.is_final() ? context_.io.get_wall_time() - record.end_time : 0s;
+  if (time_since_end > kMaxBroadcastOverhang) {
+    finish_search(broadcast, {.is_complete = true, .is_match_over = true});
+    return;
+  }
+  const std::vector<ReplicaEndpoint> members = get_members(record);
+  // A list's delays count from its arrival, and not from that of the last one.
+  const auto catalog = std::make_shared<SegmentCatalog>();
+  const auto query_member = [&](const ReplicaEndpoint& member, const Callback<bool>& respond) {
+    const NodeRecord* const node = context_.nodes->find_node(member.worker.node);
+    if (node == nullptr || node->get_name() == context_.options.endpoint.node) {
+      respond(node != nullptr);
+      return;
+    }
+    context_.rpc.call(node->control_plane, ListSegmentsRequest{broadcast}, {kCallTimeout},
+                      [this, catalog, holder = node->control_plane,
+                       respond](const Result<std::vector<ListedSegment>>& reply) {
+                        if (reply.is_ok()) {
+                          add_segments(*catalog, *reply, &holder);
+                        }
+                        respond(reply.is_ok());
+                      });
+  };
+  scatter_gather<bool>(
+      members, query_member,
+      [=, this,
+       is_aborted = record.phase == MatchPhase::kAborted](const GatheredReplies<bool>& answers) {
+        const std::ptrdiff_t answer_count = std::ranges::count(answers, std::optional(true));
+        catalog->is_complete = answer_count == std::ssize(answers);
+        catalog->has_majority = 2 * answer_count > std::ssize(answers);
+        // An aborted match has no marked last segment, and often a replica that never answers.
+        catalog->is_match_over = time_since_end > kLastSegmentTimeout &&
+                                 (is_aborted ? catalog->has_majority : catalog->is_complete);
+        finish_search(broadcast, std::move(*catalog));
+      });
+}
+
+// The time in transit only adds to a delay, and no two clocks are compared.
+void SegmentFetcher::add_segments(SegmentCatalog& catalog, std::span<const ListedSegment> segments,
+                                  const WorkerEndpoint* holder) const {
+  for (const ListedSegment& listed : segments) {
+    const TimePoint release_time = context_.get_now() + listed.remaining_delay;
+    LocatedSegment& located =
+        catalog.segments
+            .try_emplace(listed.index, LocatedSegment{listed.is_last, listed.size, release_time})
+            .first->second;
+    located.release_time = std::min(located.release_time, release_time);
+    if (holder != nullptr) {
+      located.holders.push_back(*holder);
+    }
+  }
+}
+
+void SegmentFetcher::finish_search(const BroadcastId& broadcast, SegmentCatalog catalog) {
+  add_segments(catalog, store_.list_segments(broadcast), nullptr);
+  Search& search = searches_.at(broadcast);
+  search.catalog = std::move(catalog);
+  context_.scheduler.run_after(kMaxCatalogAge, [this, broadcast] { searches_.erase(broadcast); });
+  for (const auto& callback : std::exchange(search.callbacks, {})) {
+    callback(*search.catalog);
+  }
+}
+
+void SegmentFetcher::fetch_segment(const BroadcastId& broadcast, BroadcastSegmentIndex index,
+                                   const LocatedSegment& located,
+                                   Callback<std::shared_ptr<const Bytes>> callback) {
+  if (const StoredSegment* const stored = store_.find_segment(broadcast, index)) {
+    callback(stored->segment.bytes);
+    return;
+  }
+  const auto [entry, is_new] = downloads_.try_emplace({broadcast, index}, Download{located});
+  entry->second.callbacks.push_back(std::move(callback));
+  if (is_new) {
+    continue_download({broadcast, index});
+  }
+}
+
+// All holders have the same bytes, so the next one continues where a failed one has stopped.
+void SegmentFetcher::continue_download(const DownloadKey& key) {
+  Download& download = downloads_.at(key);
+  const LocatedSegment& located = download.located;
+  if (download.bytes.size() < located.size && !located.holders.empty()) {
+    context_.rpc.call(located.holders.back(),
+                      ReadSegmentPartRequest{key.first, key.second, download.bytes.size()},
+                      {kCallTimeout}, [this, key, &download](const Result<Bytes>& part) {
+                        if (part.is_ok() && !part->empty()) {
+                          ByteWriter(download.bytes).write_bytes(*part);
+                        } else {
+                          download.located.holders.pop_back();
+                        }
+                        continue_download(key);
+                      });
+    return;
+  }
+  std::shared_ptr<const Bytes> bytes;
+  if (download.bytes.size() == located.size) {
+    bytes = std::make_shared<const Bytes>(std::move(download.bytes));
+    store_.add_segment(key.first, {{key.second, located.is_last, bytes}, located.release_time});
+  }
+  const auto entry = downloads_.extract(key);
+  for (const auto& callback : entry.mapped().callbacks) {
+    callback(bytes);
+  }
+}
+
+}  // namespace tickwire

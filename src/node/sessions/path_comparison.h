@@ -1,0 +1,12 @@
+// Compares the two paths of one client. journal/two-paths.md has the measurements.
+#pragma once
+
+#include "transport/estimation/link_state.h"
+
+namespace tickwire {
+
+// True if `path` is so much worse than `other` that it should carry no snapshot: it is silent,
+// stalls, or has a much longer round trip or much more loss. Never true in both directions.
+[[nodiscard]] bool is_much_worse(const LinkState& path, const LinkState& other);
+
+}  // namespace tickwire

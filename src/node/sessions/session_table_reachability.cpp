@@ -1,0 +1,47 @@
+// The members of SessionTable that report which replica the clients reach.
+#include <algorithm>
+
+#include "node/sessions/session_table.h"
+
+namespace tickwire {
+
+bool SessionTable::is_missing_clients(TimePoint now) const {
+  std::optional<TimePoint> last_receive_time;
+  for (std::size_t player = 0; player < sessions_.size(); ++player) {
+    if (is_connected(player)) {
+      const Session& session = *sessions_[player];
+      if (!session.has_address()) {
+        return true;
+      }
+      last_receive_time = std::max(last_receive_time, std::optional(session.get_receive_time()));
+    }
+  }
+  return now - last_receive_time.value_or(now) > kMaxKeepAliveSilence;
+}
+
+double SessionTable::get_probing_share(TimePoint now) const {
+  std::size_t count = 0;
+  std::size_t probing_count = 0;
+  for (std::size_t player = 0; player < sessions_.size(); ++player) {
+    if (is_connected(player)) {
+      const Session& session = *sessions_[player];
+      ++count;
+      // Until a client reports a stall, it probes three times as often.
+      const Duration max_age = session.is_client_stalled() ? kRecentTime : kRecentTime / 3;
+      probing_count += (session.is_client_stalled() || session.is_client_probing()) &&
+                               now - session.get_receive_time() < max_age
+                           ? 1
+                           : 0;
+    }
+  }
+  for (const WaitingJoin& join : waiting_joins_) {
+    if (is_waiting(join, now)) {
+      const auto player = context_.seats.find_player(join.request.claims.player_id);
+      count += player && is_connected(*player) ? 0 : 1;
+      ++probing_count;
+    }
+  }
+  return static_cast<double>(probing_count) / static_cast<double>(std::max<std::size_t>(count, 1));
+}
+
+}  // namespace tickwire

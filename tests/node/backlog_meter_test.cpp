@@ -1,0 +1,30 @@
+#include "node/capacity/backlog_meter.h"
+
+#include <gtest/gtest.h>
+
+namespace tickwire {
+namespace {
+
+TEST(BacklogMeterTest, BacklogIsTheLowestDelayOfTwoIntervals) {
+  BacklogMeter meter;
+  meter.record_tick(90ms);
+  meter.record_tick(70ms);
+  EXPECT_EQ(meter.finish_interval(), 0ms);
+  meter.record_tick(80ms);
+  EXPECT_EQ(meter.finish_interval(), 70ms);
+  meter.record_tick(200ms);
+  EXPECT_EQ(meter.finish_interval(), 80ms);
+  EXPECT_EQ(meter.finish_interval(), 0ms);
+}
+
+TEST(BacklogMeterTest, LateTicksOfAWorkerWithIdleTimeAreNoBacklog) {
+  BacklogMeter meter;
+  for (int interval = 0; interval < 3; ++interval) {
+    meter.record_idle_time();
+    meter.record_tick(500ms);
+    EXPECT_EQ(meter.finish_interval(), 0ms);
+  }
+}
+
+}  // namespace
+}  // namespace tickwire
