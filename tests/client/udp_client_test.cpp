@@ -212,6 +212,17 @@ TEST_P(UdpClientTest, TakesANewPortWhenNothingReachesTheOldOne) {
   EXPECT_TRUE(play_ten_inputs(client));
 }
 
+TEST_P(UdpClientTest, FindsAReplicaThatItHasNeverHeardOf) {
+  UdpClient client = *UdpClient::connect(options, token);
+  ASSERT_TRUE(play_ten_inputs(client));
+  cluster.get_primary().is_running = false;
+  cluster.add_replica(*Match::load(cluster.game, *cluster.get_match().save_checkpoint()))
+      .endpoint.worker.client_address = socket.get_local_address();
+  cluster.promote(cluster.replicas.size() - 1);
+  cluster.get_primary().sessions.set_replicas(std::span(&cluster.get_primary().endpoint, 1));
+  EXPECT_TRUE(play_ten_inputs(client));
+}
+
 TEST_P(UdpClientTest, LackOfDescriptorsIsAnError) {
   // UBSan needs descriptors for its first check of each polymorphic type, so those come first.
   ASSERT_TRUE(UdpClient::connect(options, token).is_ok());

@@ -34,10 +34,9 @@ std::optional<ClientTransport::Datagram> ClientTransport::receive(TimePoint now,
   if (const auto datagram = second_udp_ ? second_udp_->receive(now) : std::nullopt) {
     return Datagram{datagram->source, datagram->payload, 1};
   }
-  while (const auto datagram = udp_.receive(now)) {
-    if (fallback_.handle_udp_datagram(datagram->payload, now)) {
-      return Datagram{datagram->source, datagram->payload};
-    }
+  if (const auto datagram = udp_.receive(now)) {
+    fallback_.handle_udp_datagram(datagram->payload, now);
+    return Datagram{datagram->source, datagram->payload};
   }
   const auto datagram = fallback_.receive(now);
   return datagram ? std::optional(Datagram{datagram->source, datagram->payload}) : std::nullopt;

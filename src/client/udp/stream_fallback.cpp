@@ -35,7 +35,7 @@ StreamFallback::UdpOutput StreamFallback::send(const Address& destination, ByteS
 }
 
 // A replica also sends while it hears nothing, so only a probe then proves both directions.
-bool StreamFallback::handle_udp_datagram(ByteSpan payload, TimePoint now) {
+void StreamFallback::handle_udp_datagram(ByteSpan payload, TimePoint now) {
   const bool is_probing = is_using_stream_ || is_stalled_;
   const bool answers_probe = is_probing && get_packet_type(payload) == PacketType::kChallenge;
   if (answers_probe || !is_probing) {
@@ -43,7 +43,6 @@ bool StreamFallback::handle_udp_datagram(ByteSpan payload, TimePoint now) {
     is_using_stream_ = false;
     probe_time_ = std::min(probe_time_, now + kStalledProbeInterval);
   }
-  return !answers_probe;
 }
 
 std::optional<StreamFallback::Datagram> StreamFallback::receive(TimePoint now) {

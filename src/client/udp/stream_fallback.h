@@ -37,8 +37,8 @@ class StreamFallback {
   // Tells whether the session lacks snapshots or acknowledgements.
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   [[nodiscard]] UdpOutput send(const Address& destination, ByteSpan payload, TimePoint now);
-  // Returns false for the answer to a probe, which the client must not get.
-  [[nodiscard]] bool handle_udp_datagram(ByteSpan payload, TimePoint now);
+  // The client gets every datagram too, because a search for replicas also needs Challenges.
+  void handle_udp_datagram(ByteSpan payload, TimePoint now);
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
 
   // True if the last datagram has arrived over a stream, and UDP is still silent.
