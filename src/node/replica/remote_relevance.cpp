@@ -25,19 +25,20 @@ Status validate_selection(const Selection& selection, const WorldLayout& layout)
 }
 
 void RemoteRelevance::set_newest(Tick tick, Selection& selection) {
-  newest_tick_ = tick;
-  std::swap(newest_, selection);
-  std::erase_if(baselines_,
-                [&](const auto& entry) { return entry.first + kMaxBaselineAge < tick; });
+  std::swap(selections_[tick], selection);
+  // The caller gets the capacity of an expired entry.
+  while (selections_.begin()->first + kMaxBaselineAge < tick) {
+    selection = std::move(selections_.extract(selections_.begin()).mapped());
+  }
 }
 
 void RemoteRelevance::select_objects(const World& world, PlayerIndex viewer,
                                      ObjectMask& mask) const {
-  const auto baseline = baselines_.find(world.get_tick());
-  if (baseline == baselines_.end() && world.get_tick() != newest_tick_) {
+  const auto entry = selections_.find(world.get_tick());
+  if (entry == selections_.end()) {
     return;
   }
-  const Selection& selection = baseline == baselines_.end() ? newest_ : baseline->second;
+  const Selection& selection = entry->second;
   if (has_viewer(selection.viewers, viewer)) {
     const std::span output = std::as_writable_bytes(mask.get_words());
     const std::size_t offset = count_viewers_before(selection.viewers, viewer) * output.size();
