@@ -69,10 +69,11 @@ class WebSocketGatewayTest : public DirectoryTest {
     }));
   }
 
-  WebSocketStream& open_admitted_stream() {
+  // The size of the datagram determines its connection id.
+  WebSocketStream& open_admitted_stream(std::size_t datagram_size = 48) {
     WebSocketStream& stream = open_stream();
-    expect_uplink(stream, make_datagram(PacketType::kConnect));
-    expect_downlink(stream, make_datagram(PacketType::kConnectReply));
+    expect_uplink(stream, make_datagram(PacketType::kClientData, datagram_size));
+    expect_downlink(stream, make_datagram(PacketType::kServerData));
     return stream;
   }
 
@@ -200,6 +201,28 @@ TEST_F(WebSocketGatewayTest, LimitsPendingConnectionsOfANetwork) {
   open_admitted_stream();
   EXPECT_TRUE(open_stream().is_open());
   EXPECT_TRUE(open_stream().has_failed());
+}
+
+TEST_F(WebSocketGatewayTest, ReplyToAConnectLeavesTheConnectionPending) {
+  start_gateway({.max_pending_count_per_network = 1, .timeout = 1h});
+  WebSocketStream& refused = open_stream();
+  expect_uplink(refused, make_datagram(PacketType::kConnect));
+  expect_downlink(refused, make_datagram(PacketType::kConnectReply));
+  EXPECT_TRUE(open_stream().has_failed());
+}
+
+TEST_F(WebSocketGatewayTest, SessionKeepsOnlyItsNewestConnectionsWhateverElseItClaims) {
+  start_gateway({.timeout = 1h});
+  WebSocketStream& other_player = open_admitted_stream(49);
+  for (std::size_t index = 0; index < 20; ++index) {
+    WebSocketStream& stream = open_stream();
+    expect_uplink(stream, make_datagram(PacketType::kClientData, 100 + index));
+    expect_uplink(stream, make_datagram(PacketType::kClientData));
+    expect_downlink(stream, make_datagram(PacketType::kServerData));
+  }
+  EXPECT_TRUE(wait_until([&] { return gateway->get_stats().connection_count == 5; }));
+  expect_uplink(other_player, make_datagram(PacketType::kClientData, 49));
+  expect_uplink(streams.back(), make_datagram(PacketType::kClientData));
 }
 
 TEST_F(WebSocketGatewayTest, LimitsAllConnections) {

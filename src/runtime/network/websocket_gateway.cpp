@@ -2,6 +2,7 @@
 
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <xxhash.h>
 
 #include <atomic>
@@ -10,12 +11,13 @@
 #include <boost/asio/ip/v6_only.hpp>
 #include <boost/beast/websocket.hpp>
 #include <list>
+#include <map>
 #include <thread>
 
 #include "common/error.h"
 #include "runtime/network/optional_tls_stream.h"
 #include "runtime/system/system.h"
-#include "transport/packet_type.h"
+#include "transport/packet_cipher.h"
 #include "transport/relay_address.h"
 
 namespace tickwire {
@@ -31,6 +33,21 @@ using TlsContext = OptionalTlsStream::TlsContext;
 // A burst may wait this long for TCP's window. Later datagrams are dropped until it has left.
 constexpr Duration kMaxBacklogTime = 30ms;
 constexpr Duration kAcceptRetryDelay = 100ms;
+// A client has one token, and one connection id for each replica that it knows on a worker.
+constexpr std::size_t kMaxSessionKeyCount = 4;
+
+// Returns a number for the session that a client's datagram claims, or nullopt if it claims none.
+std::optional<std::uint64_t> find_session_key(ByteSpan datagram) {
+  if (get_packet_type(datagram) == PacketType::kClientData) {
+    return peek_connection_id(datagram);
+  }
+  const std::optional<ConnectRequest> request = get_packet_type(datagram) == PacketType::kConnect
+                                                    ? parse_connect_request(datagram)
+                                                    : std::nullopt;
+  return request ? std::optional<std::uint64_t>(
+                       XXH3_64bits(request->sealed_token.data(), request->sealed_token.size()))
+                 : std::nullopt;
+}
 
 asio::ip::address to_asio_address(const Address& address) {
   const asio::ip::address_v6 ip(address.ip);
@@ -72,7 +89,8 @@ class Connection;
 struct GatewayState {
   WebSocketLimits limits;
   TlsContext tls{};
-  std::list<Connection*> pending{};  // Oldest first.
+  std::list<Connection*> pending{};                      // Oldest first.
+  std::multimap<std::uint64_t, Connection*> admitted{};  // By session key, and then oldest first.
   std::atomic<std::uint64_t> connection_count = 0;
   std::atomic<std::uint64_t> refused_connection_count = 0;
   std::atomic<std::uint64_t> dropped_datagram_count = 0;
@@ -94,7 +112,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
   ~Connection() {
-    end_pending();
+    unregister_connection();
     --gateway_.connection_count;
   }
 
@@ -114,7 +132,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void close() {
-    end_pending();
+    unregister_connection();
     ErrorCode error;
     std::ignore = get_socket().close(error);
     std::ignore = relay_.close(error);
@@ -152,6 +170,36 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
   }
 
+  void unregister_connection() {
+    end_pending();
+    for (const auto position : std::exchange(admitted_positions_, {})) {
+      gateway_.admitted.erase(position);
+    }
+  }
+
+  // Only the worker can tell which claim is true, so the connection counts for each of them.
+  void register_session() {
+    end_pending();
+    for (const std::uint64_t key : session_keys_) {
+      if (gateway_.admitted.count(key) >= gateway_.limits.max_count_per_session) {
+        ++gateway_.refused_connection_count;
+        gateway_.admitted.lower_bound(key)->second->close();
+      }
+      admitted_positions_.push_back(gateway_.admitted.emplace(key, this));
+    }
+  }
+
+  // Returns false if a pending connection has exceeded a limit.
+  bool record_pending_message() {
+    const std::optional<std::uint64_t> key = find_session_key(
+        ByteSpan(static_cast<const std::byte*>(message_.data().data()), message_.size()));
+    if (key && std::ranges::count(session_keys_, *key) == 0) {
+      session_keys_.push_back(*key);
+    }
+    return ++pending_message_count_ <= gateway_.limits.max_pending_message_count &&
+           session_keys_.size() <= kMaxSessionKeyCount;
+  }
+
   void wait_for_deadline() {
     timer_.expires_at(deadline_);
     timer_.async_wait([self = shared_from_this()](ErrorCode error) {
@@ -171,7 +219,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void relay_message() {
     if (!is_pending_) {
       deadline_ = read_monotonic_clock() + gateway_.limits.timeout;
-    } else if (++pending_message_count_ > gateway_.limits.max_pending_message_count) {
+    } else if (!record_pending_message()) {
       close();
       return;
     }
@@ -188,9 +236,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void relay_datagram(std::size_t size) {
-    const PacketType type = get_packet_type(ByteSpan(datagram_).first(size));
-    if (type == PacketType::kConnectReply || type >= PacketType::kServerData) {
-      end_pending();
+    if (is_pending_ &&
+        get_packet_type(ByteSpan(datagram_).first(size)) >= PacketType::kServerData) {
+      register_session();
     }
     if (has_standing_backlog()) {
       ++gateway_.dropped_datagram_count;
@@ -223,6 +271,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_pending_ = true;
   std::list<Connection*>::iterator pending_position_;
   std::size_t pending_message_count_ = 0;
+  std::vector<std::uint64_t> session_keys_;  // Those that it has claimed while it was pending.
+  std::vector<decltype(GatewayState::admitted)::iterator> admitted_positions_;
   beast::flat_static_buffer<kMaxDatagramBytes + 1> message_;
   std::array<std::byte, kMaxDatagramBytes> datagram_{};
 };
@@ -298,14 +348,15 @@ class Gateway final : public WebSocketGateway {
 
   bool admit_connection(std::uint64_t network) {
     const WebSocketLimits& limits = state_.limits;
-    if (state_.connection_count >= limits.max_connection_count ||
+    const bool is_full = state_.connection_count >= limits.max_connection_count;
+    if ((is_full && state_.pending.empty()) ||
         std::cmp_greater_equal(
             std::ranges::count(state_.pending, network, &Connection::get_network),
             limits.max_pending_count_per_network)) {
       ++state_.refused_connection_count;
       return false;
     }
-    if (state_.pending.size() >= limits.max_pending_count) {
+    if (is_full || state_.pending.size() >= limits.max_pending_count) {
       ++state_.refused_connection_count;
       state_.pending.front()->close();
     }
@@ -329,7 +380,12 @@ Result<std::unique_ptr<WebSocketGateway>> WebSocketGateway::start(
     const TlsIdentity& tls) {
   Result<TlsContext> tls_context = create_tls_context(tls);
   TICKWIRE_RETURN_IF_ERROR(tls_context);
-  auto gateway = std::make_unique<Gateway>(limits, *std::move(tls_context));
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  WebSocketLimits effective_limits = limits;
+  effective_limits.max_connection_count =
+      std::min<rlim_t>(limits.max_connection_count, descriptor_limit.rlim_cur / 4);
+  auto gateway = std::make_unique<Gateway>(effective_limits, *std::move(tls_context));
   for (const Address& address : worker_addresses) {
     try {
       gateway->listen(address);

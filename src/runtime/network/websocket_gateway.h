@@ -13,9 +13,11 @@
 
 namespace tickwire {
 
-// A connection is pending until its worker has answered a valid token or session.
+// A connection is pending until its worker has sent it a datagram of a session.
 struct WebSocketLimits {
+  // At most a quarter of RLIMIT_NOFILE, because each connection takes two descriptors.
   std::size_t max_connection_count = 16'384;
+  std::size_t max_count_per_session = 4;            // A further one closes the oldest.
   std::size_t max_pending_count = 1024;             // A further one closes the oldest.
   std::size_t max_pending_count_per_network = 128;  // An IPv4 address, or an IPv6 /64 prefix.
   std::size_t max_pending_message_count = 256;
