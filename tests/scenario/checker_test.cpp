@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "scenario/check/content_hash.h"
+#include "support/archive_bytes.h"
 #include "support/journaled_node.h"
 #include "support/scripted_match.h"
 #include "world/view.h"
@@ -226,6 +227,21 @@ TEST_F(CheckerTest, EventOnOneDiskIsUndoneUnlessADiskIsMissing) {
   play_ticks(15);
   EXPECT_THAT(find_violations(), ElementsAre(kEventUndone));
   EXPECT_THAT(check_history(get_sources(), {.missing_disk_count = 1}).failures, IsEmpty());
+}
+
+TEST_F(CheckerTest, ArchiveFileOfADeletedLogCountsForTheEventsThatItHas) {
+  const Match& match = primary.get_match();
+  MemoryFileSystem disk("archive");
+  const auto check_with_archive = [&](Tick last_tick, const std::string& machine) {
+    const ArchiveSummary summary{
+        .match_id = history.match_id, .replica_id = 2, .position = {.tick = last_tick}};
+    EXPECT_TRUE(test::write_outbox_file(disk, summary, match.get_event_log()).is_ok());
+    return list_kinds(check_history({get_sources()[0], {.files = &disk, .machine = machine}}));
+  };
+  EXPECT_THAT(check_with_archive(match.get_tick(), "other"), IsEmpty());
+  EXPECT_THAT(check_with_archive(match.get_tick(), get_sources()[0].machine),
+              ElementsAre(kEventUndone));
+  EXPECT_THAT(check_with_archive(match.get_tick() / 2, "other"), ElementsAre(kEventUndone));
 }
 
 TEST_F(CheckerTest, TwoCopiesOnOneMachineCountOnce) {

@@ -5,8 +5,10 @@
 
 #include "common/error.h"
 #include "common/parallel.h"
+#include "journal/archive_file.h"
 #include "journal/journal_replay.h"
 #include "scenario/check/client_check.h"
+#include "scenario/check/content_hash.h"
 #include "scenario/check/replica_check.h"
 #include "scenario/check/view_check.h"
 
@@ -98,6 +100,33 @@ struct Checker::State {
   CheckerOptions options;
   std::vector<JournalIndex> indices;  // By source.
   std::map<std::string, std::vector<SourcedLog>, std::less<>> logs_by_match;
+  // Only those of real disks. A simulated one must show when its log had each event.
+  std::multimap<std::string, std::pair<const JournalSource*, std::string>> archives_by_match{};
+
+  // Leaves out the files whose log is among `logs`, and the events after a corrupt page.
+  [[nodiscard]] std::vector<ArchivedEvents> read_archives(const std::string& match_id,
+                                                          std::span<const SourcedLog> logs) const {
+    std::vector<ArchivedEvents> archives;
+    for (auto [entry, end] = archives_by_match.equal_range(match_id); entry != end; ++entry) {
+      const JournalSource* const source = entry->second.first;
+      const Result<ArchiveReader> reader =
+          ArchiveReader::open(*source->files, entry->second.second);
+      if (!reader.is_ok() || std::ranges::any_of(logs, [&](const SourcedLog& copy) {
+            return copy.source == source && copy.log->get_first_event() == 1 &&
+                   copy.log->replica_id == reader->get_summary().replica_id;
+          })) {
+        continue;
+      }
+      ArchivedEvents& archive = archives.emplace_back(ArchivedEvents{source->machine});
+      std::ignore =
+          reader->read_events(reader->get_summary().first_event, [&](const EventView& event) {
+            archive.content_hashes[event.sequence] =
+                hash_event(event.tick, event.type, event.payload);
+            return true;
+          });
+    }
+    return archives;
+  }
 
   void check_match(const MatchHistory& history, MatchCheckResult& output) const {
     CheckResult& result = output.result;
@@ -146,7 +175,8 @@ struct Checker::State {
           fmt::format("no journal has the events 1 to {}", events.get_first_sequence() - 1));
     }
     check_clients(history, journal, events, sessions, output);
-    check_event_copies(history, journal, events, copies, options.missing_disk_count, result);
+    check_event_copies(history, journal, events, copies, read_archives(history.match_id, copies),
+                       options.missing_disk_count, result);
   }
 };
 
@@ -162,6 +192,14 @@ Checker::Checker(const GameDefinition& game, std::vector<JournalSource> sources,
     for (const ReplicaLog& log : state.indices[index].logs) {
       state.logs_by_match[log.initial_checkpoint.spec.match_id].push_back(
           {&log, &state.sources[index]});
+    }
+  }
+  for (const JournalSource& source : state.sources) {
+    if (const auto names = list_archives(*source.files);
+        source.simulated_disk == nullptr && names.is_ok()) {
+      for (const ArchiveName& name : *names) {
+        state.archives_by_match.emplace(name.match_id, std::pair(&source, name.name));
+      }
     }
   }
 }

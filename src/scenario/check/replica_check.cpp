@@ -6,6 +6,7 @@
 
 #include "common/time.h"
 #include "replication/replica_host.h"
+#include "scenario/check/content_hash.h"
 #include "test_support/memory_file_system.h"
 
 namespace tickwire {
@@ -99,7 +100,8 @@ void check_divergence(std::span<const SourcedLog> logs, CheckResult& result) {
 
 void check_event_copies(const MatchHistory& history, const MatchJournal& journal,
                         const EventLog& events, std::span<const SourcedLog> logs,
-                        std::size_t missing_disk_count, CheckResult& result) {
+                        std::span<const ArchivedEvents> archives, std::size_t missing_disk_count,
+                        CheckResult& result) {
   const bool has_standby = journal.get_newest_log().initial_checkpoint.spec.standby_count > 0;
   const std::size_t required_count = has_standby && missing_disk_count == 0 ? 2 : 1;
   const std::vector<TimePoint> delivery_times = find_first_deliveries(history, events);
@@ -115,6 +117,14 @@ void check_event_copies(const MatchHistory& history, const MatchJournal& journal
       if (find_durable_time(journal, copy, event) <= delivery_times[sequence] &&
           std::ranges::count(machines, copy.source->machine) == 0) {
         machines.push_back(copy.source->machine);
+      }
+    }
+    for (const auto& [machine, hashes] : archives) {
+      if (const auto entry = hashes.find(sequence);
+          entry != hashes.end() &&
+          entry->second == hash_event(event.tick, event.type, event.payload) &&
+          std::ranges::count(machines, machine) == 0) {
+        machines.push_back(machine);
       }
     }
     if (machines.size() < required_count) {

@@ -1,6 +1,8 @@
 // Checks the logs of a match's replicas against each other.
 #pragma once
 
+#include <map>
+
 #include "journal/match_journal.h"
 #include "scenario/check/checker.h"
 
@@ -11,6 +13,13 @@ struct SourcedLog {
   const JournalSource* source = nullptr;
 };
 
+// The events of an archive file. A node that is short of space deletes the log from which it has
+// written one.
+struct ArchivedEvents {
+  std::string_view machine;
+  std::map<EventSequence, std::uint64_t> content_hashes{};
+};
+
 // A log may differ from `journal` only in frames of another term that it never recorded as saved.
 void check_log_agreement(const MatchJournal& journal, std::span<const SourcedLog> logs,
                          CheckResult& result);
@@ -19,7 +28,8 @@ void check_log_agreement(const MatchJournal& journal, std::span<const SourcedLog
 // simulated disks, it must have been synced there before its first delivery.
 void check_event_copies(const MatchHistory& history, const MatchJournal& journal,
                         const EventLog& events, std::span<const SourcedLog> logs,
-                        std::size_t missing_disk_count, CheckResult& result);
+                        std::span<const ArchivedEvents> archives, std::size_t missing_disk_count,
+                        CheckResult& result);
 
 // Fails if a replica was discarded because it could not reproduce a frame.
 void check_divergence(std::span<const SourcedLog> logs, CheckResult& result);
