@@ -42,7 +42,7 @@ namespace Tickwire
                 HandlePrimaryChange = Marshal.GetFunctionPointerForDelegate(PrimaryChangeDelegate),
                 HandleSpawnOutcome = Marshal.GetFunctionPointerForDelegate(SpawnOutcomeDelegate),
             };
-            Status status = tw_client_connect(schema.Handle, ref options, token, out IntPtr handle,
+            Status status = tw_client_connect(schema.Handle, ref options, ToValidText(token), out IntPtr handle,
                                               out Error error);
             if (status != Status.Ok)
             {
@@ -69,7 +69,7 @@ namespace Tickwire
         public void Wait(double timeoutMs) => Check(tw_client_wait(Handle, timeoutMs));
         public void Receive() => Check(tw_client_receive(Handle));
         public void Send() => Check(tw_client_send(Handle));
-        public void SetSecondInterface(string name) => Check(tw_client_set_second_interface(Handle, name));
+        public void SetSecondInterface(string name) => Check(tw_client_set_second_interface(Handle, ToValidText(name)));
         public void Disconnect() => Check(tw_client_disconnect(Handle));
         public float Interpolate() => Check(tw_client_interpolate(Handle, out float fraction), fraction);
         public ulong SubmitInput(int[] values) =>

@@ -1,3 +1,6 @@
+using System.Linq;
+using System.Text;
+
 namespace Tickwire
 {
     // The rules of one match, as tickwire::Game in tickwire/game.h. An exception that leaves one of
@@ -13,8 +16,17 @@ namespace Tickwire
         public virtual void HandleDisconnect(Server server, uint player) { }
         public virtual void HandleReconnect(Server server, uint player) { }
         public abstract void HandleLeave(Server server, uint player, LeaveReason reason);
-        // Returns the reply, or null.
+        // Both return the reply, or null. Override the first for commands that are text, or the second
+        // for any bytes.
         public virtual string HandleBackendCommand(Server server, string command) => null;
+        public virtual byte[] HandleBackendCommand(Server server, byte[] command)
+        {
+            string text = Encoding.UTF8.GetString(command);
+            return Encoding.UTF8.GetBytes(Encoding.UTF8.GetBytes(text).SequenceEqual(command)
+                ? HandleBackendCommand(server, text) ?? ""
+                : "error: the command was ignored, because this game takes only UTF-8 text");
+        }
+
         public abstract void ApplyInput(Server server, PlayerInput input);
         public virtual void HandleMissingInput(Server server, uint player) { }
         // `command` comes from an untrusted client.

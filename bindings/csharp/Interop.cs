@@ -1,5 +1,6 @@
 using System;
 using System.Runtime.InteropServices;
+using System.Text;
 
 namespace Tickwire
 {
@@ -27,6 +28,10 @@ namespace Tickwire
                 throw new TickwireException(status, message);
             }
         }
+
+        // Mono's marshaller throws for half of a surrogate pair, as at the end of a shortened name.
+        public static string ToValidText(string text) =>
+            text == null ? null : Encoding.UTF8.GetString(Encoding.UTF8.GetBytes(text));
 
         public static UIntPtr GetLength(Array array) => (UIntPtr)(array?.Length ?? 0);
 

@@ -1,5 +1,6 @@
 using System;
 using System.Collections.Generic;
+using static Tickwire.Interop;
 using static Tickwire.Native;
 
 namespace Tickwire
@@ -22,10 +23,10 @@ namespace Tickwire
         public int InputFieldCount { get; }
 
         public uint FindType(string name) =>
-            RequireFound(tw_schema_find_type(Handle, name, out uint index), index, "type", name);
+            RequireFound(tw_schema_find_type(Handle, ToValidText(name), out uint index), index, "type", name);
 
         public Field FindField(string typeName, string name) =>
-            RequireFound(tw_schema_find_field(Handle, typeName, name, out Field field), field, "field",
+            RequireFound(tw_schema_find_field(Handle, ToValidText(typeName), ToValidText(name), out Field field), field, "field",
                          $"{typeName}.{name}");
 
         // Returns the elements of an array, which are read and written as other fields are.
@@ -33,7 +34,8 @@ namespace Tickwire
         {
             var elements = new List<Field> { FindField(typeName, $"{name}[0]") };
             Field field;
-            while (tw_schema_find_field(Handle, typeName, $"{name}[{elements.Count}]", out field) == Status.Ok)
+            while (tw_schema_find_field(Handle, ToValidText(typeName), ToValidText($"{name}[{elements.Count}]"),
+                                        out field) == Status.Ok)
             {
                 elements.Add(field);
             }
@@ -41,10 +43,10 @@ namespace Tickwire
         }
 
         public int FindInputField(string name) =>
-            RequireFound(tw_schema_find_input_field(Handle, name, out int index), index, "input", name);
+            RequireFound(tw_schema_find_input_field(Handle, ToValidText(name), out int index), index, "input", name);
 
         public uint FindEvent(string name) =>
-            RequireFound(tw_schema_find_event(Handle, name, out uint index), index, "event", name);
+            RequireFound(tw_schema_find_event(Handle, ToValidText(name), out uint index), index, "event", name);
 
         public void Dispose()
         {

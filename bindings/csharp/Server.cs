@@ -59,10 +59,10 @@ namespace Tickwire
         }
 
         public double GetNumberParameter(string name) =>
-            Check(tw_server_get_number_parameter(handle, name, out double value), value);
+            Check(tw_server_get_number_parameter(handle, ToValidText(name), out double value), value);
         public bool GetBoolParameter(string name) => GetNumberParameter(name) != 0;
         public string GetStringParameter(string name) => Marshal.PtrToStringUTF8(
-            Check(tw_server_get_string_parameter(handle, name, out IntPtr value), value));
+            Check(tw_server_get_string_parameter(handle, ToValidText(name), out IntPtr value), value));
 
         public override int ListObjects(uint typeIndex, ObjectId[] ids) => (int)Check(
             tw_server_list_objects(handle, typeIndex, ids, GetLength(ids), out UIntPtr count), count);
@@ -117,11 +117,11 @@ namespace Tickwire
                               uint target = 0) =>
             Check(tw_server_emit_event(handle, eventType, audience, target, payload, GetLength(payload)));
         public double DrawRandom() => Check(tw_server_draw_random(handle, out double value), value);
-        public void Log(LogLevel level, string message) => Check(tw_server_log(handle, level, message));
+        public void Log(LogLevel level, string message) => Check(tw_server_log(handle, level, ToValidText(message)));
         // Returns false until the outcome of an earlier request.
         public bool RequestLevel(string name)
         {
-            Status status = tw_server_request_level(handle, name);
+            Status status = tw_server_request_level(handle, ToValidText(name));
             return (status != Status.FailedPrecondition || !isInTickCall) && Check(status, true);
         }
 
@@ -138,11 +138,8 @@ namespace Tickwire
             return status == Status.NotFound ? (double?)null : Check(status, milliseconds);
         }
 
-        public void Finish(string result)
-        {
-            byte[] bytes = Encoding.UTF8.GetBytes(result);
-            Check(tw_server_finish(handle, bytes, GetLength(bytes)));
-        }
+        public void Finish(string result) => Finish(Encoding.UTF8.GetBytes(result));
+        public void Finish(byte[] result) => Check(tw_server_finish(handle, result, GetLength(result)));
 
         void Check(Status status)
         {
@@ -171,7 +168,7 @@ namespace Tickwire
             }
             catch (Exception exception)
             {
-                tw_server_fail(server, exception.ToString());
+                tw_server_fail(server, ToValidText(exception.ToString()));
             }
         }
 
@@ -212,8 +209,7 @@ namespace Tickwire
                     Check(tw_server_save(handle, saved, GetLength(saved)));
                     break;
                 case CallKind.BackendCommand:
-                    string command = Encoding.UTF8.GetString(CopyBytes(call.Bytes, call.Size));
-                    byte[] reply = Encoding.UTF8.GetBytes(game.HandleBackendCommand(this, command) ?? "");
+                    byte[] reply = game.HandleBackendCommand(this, CopyBytes(call.Bytes, call.Size));
                     Check(tw_server_set_command_reply(handle, reply, GetLength(reply)));
                     break;
                 case CallKind.Join:

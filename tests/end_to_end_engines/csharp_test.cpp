@@ -87,5 +87,15 @@ TEST_F(CSharpTest, CaughtExceptionIsHarmlessAndAnUncaughtOneAbortsTheMatch) {
   }
 }
 
+TEST_F(CSharpTest, HalfOfASurrogatePairIsLoggedAndBytesAreNeverAltered) {
+  start_probe_cluster();
+  start_match();
+  EXPECT_EQ(send_command("log-half"), "logged");
+  const std::string bytes("\xff\x00\x96", 3);
+  EXPECT_EQ(send_command(bytes), bytes);
+  EXPECT_THAT(send_command("text\x96"),
+              HasSubstr("was ignored, because this game takes only UTF-8"));
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -111,5 +111,22 @@ func _handle_backend_command(command):
   }
 }
 
+TEST_F(GodotTest, BytesOfACommandAreNeverAltered) {
+  write_file("server.gd", R"(extends "res://addons/tickwire/server.gd"
+func _handle_backend_bytes(command):
+	return command if command[0] == 255 else ._handle_backend_bytes(command)
+func _handle_backend_command(command):
+	return command
+)");
+  start_game_cluster(get_path("shooter.toml"));
+  start_match();
+  const std::string bytes("\xff\x00\x96", 3);
+  EXPECT_EQ(send_command(bytes), bytes);
+  EXPECT_EQ(send_command("größe"), "größe");
+  for (const std::string& command : {std::string("ab\0cd", 5), std::string("text\x96")}) {
+    EXPECT_THAT(send_command(command), testing::HasSubstr("was ignored"));
+  }
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -67,6 +67,10 @@ sealed class FaultyGame : Game
         }
     }
 
+    // Echoes a command whose first byte is 0xff.
+    public override byte[] HandleBackendCommand(Server server, byte[] command) =>
+        command[0] == 0xff ? command : base.HandleBackendCommand(server, command);
+
     string RunCommand(Server server, string command)
     {
         if (command.StartsWith("request "))
@@ -76,6 +80,7 @@ sealed class FaultyGame : Game
         switch (command)
         {
             case "add-ai": server.SetAiPlayerCount(1); return "";
+            case "log-half": server.Log(LogLevel.Info, "name \U0001F600".Substring(0, 6)); return "logged";
             case "state": return DescribeState(server);
             case "divide": return (1 / zero).ToString();
             case "misuse": return server.Spawn(10).ToString();

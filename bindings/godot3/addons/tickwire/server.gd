@@ -76,12 +76,23 @@ func is_ai_player(player) -> bool:
 func kick(player) -> void:
 	_library.run("kick", [_handle, player])
 
-func finish(result: String) -> void:
-	_library.run("finish", [_handle, result.to_utf8()])
+# `result` is a String or a PoolByteArray.
+func finish(result) -> void:
+	_library.run("finish", [_handle, _to_bytes(result)])
 
 # Fails the load, or else aborts the match.
 func fail(message: String) -> void:
 	_library.run("fail", [_handle, message])
+
+func _to_bytes(value) -> PoolByteArray:
+	return value if value is PoolByteArray else str(value).to_utf8()
+
+# Override this instead of _handle_backend_command for commands that are not text.
+func _handle_backend_bytes(command: PoolByteArray):
+	var text := command.get_string_from_utf8()
+	if text.to_utf8() != command:
+		return "error: the command was ignored, because this game takes only UTF-8 text without NUL"
+	return _handle_backend_command(text)
 
 func _dispatch_call(kind, call_tick, catches_up, player, avatar, bytes, details) -> void:
 	tick = call_tick
@@ -103,8 +114,7 @@ func _dispatch_call(kind, call_tick, catches_up, player, avatar, bytes, details)
 			else:  # A script error, after which a standby would restore a wrong state.
 				fail("_save_state did not return a PoolByteArray")
 		Call.BACKEND_COMMAND:
-			var reply := str(_handle_backend_command(bytes.get_string_from_utf8()))
-			_library.run("set_command_reply", [_handle, reply.to_utf8()])
+			_library.run("set_command_reply", [_handle, _to_bytes(_handle_backend_bytes(bytes))])
 		Call.RESTORE: _restore_state(bytes)
 		Call.START: _start_match()
 		Call.JOIN: _handle_join(player, details[0], bytes, details[1] != 0)
