@@ -80,6 +80,11 @@ TEST_F(DeploymentTest, UnitHidesHomeDirectoriesWithoutDenyingAccess) {
   EXPECT_THAT(read_source_file("deploy/tickwire.service"), HasSubstr("\nProtectHome=tmpfs\n"));
 }
 
+// .NET replaces the inherited SIG_IGN, and exits at SIGTERM.
+TEST_F(DeploymentTest, UnitSignalsOnlyTheNode) {
+  EXPECT_THAT(read_source_file("deploy/tickwire.service"), HasSubstr("\nKillMode=mixed\n"));
+}
+
 TEST_F(DeploymentTest, UnitDoesNotKillANodeThatUploadsResults) {
   EXPECT_THAT(read_source_file("deploy/tickwire.service"),
               HasSubstr("\nTimeoutStopSec=infinity\n"));

@@ -1,7 +1,10 @@
 // The game processes of real nodes.
+#include <sched.h>
+
 #include <fstream>
 
 #include "runtime/disk/key_directory.h"
+#include "runtime/system/cpu_affinity.h"
 #include "runtime/system/process_usage.h"
 #include "support/cluster_fixture.h"
 #include "transport/admission.h"
@@ -91,6 +94,29 @@ TEST_F(GameProcessTest, FaultThatTheGameRecoversFromIsHarmless) {
   call_api<AppliedTick>(0, SendCommandRequest{"m", "recover-from-fault"});
   EXPECT_TRUE(player.wait_for_progress());
   EXPECT_EQ(call_api<MatchStatus>(0, GetMatchRequest{"m"}).summary.term, 1U);
+}
+
+// The tick needs 300 ms of a core, and gets at most a fifth of one.
+TEST_F(GameProcessTest, WaitForABusyCoreDoesNotCountTowardsTheTickTimeout) {
+  start_cluster({.node_count = 3, .node_arguments = {"--failure-timeout-ms=1000"}});
+  const std::size_t primary = get_node_index(create_match(0, "m").primary);
+  const pid_t game_pid = list_games(primary).at(0);
+  const int core = get_allowed_cores().back();
+  cpu_set_t cores{};
+  CPU_SET(core, &cores);
+  ASSERT_EQ(sched_setaffinity(game_pid, sizeof cores, &cores), 0);
+  std::vector<std::jthread> competitors(4);
+  for (std::jthread& competitor : competitors) {
+    competitor = std::jthread([core, end_time = read_monotonic_clock() + 2s] {
+      set_allowed_cores({core});
+      while (read_monotonic_clock() < end_time) {
+      }
+    });
+  }
+  EXPECT_TRUE(wait_until([&] {
+    return api->call(get_url(primary), SendCommandRequest{"m", "compute", "1"}).status.is_ok();
+  }));
+  EXPECT_TRUE(is_running(game_pid));
 }
 
 TEST_F(GameProcessTest, LoopingGameEndsWithItsKilledNode) {

@@ -1,9 +1,13 @@
 // The worker's side of real game processes.
 #include "runtime/game/game_process_set.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
+
+#include <csignal>
+#include <locale>
 
 #include "runtime/game/game_channel.h"
 #include "runtime/system/cpu_affinity.h"
@@ -154,6 +158,68 @@ TEST_F(GameProcessSetTest, FailedForkIsTheErrorOfItsProcess) {
   EXPECT_THAT(wait_for_response(*start_load()),
               is_error(StatusCode::kResourceExhausted, "limit of tasks"));
   EXPECT_TRUE(server->is_running());
+}
+
+TEST_F(GameProcessSetTest, GameThatPrintsAnswersWhileNobodyReadsTheOutput) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const FileDescriptor reader(ends[0]);
+  std::fflush(stdout);
+  const FileDescriptor original(dup(STDOUT_FILENO));
+  dup2(FileDescriptor(ends[1]).get(), STDOUT_FILENO);
+  start_server([] {
+    std::puts("first line");
+    std::puts(std::string(std::size_t{8} << 20, 'x').c_str());
+  });
+  const bool has_answered = start_load()->poll_response(kTestTimeout).has_value();
+  std::string text(11, ' ');
+  const ssize_t size = read(reader.get(), text.data(), text.size());
+  const FileDescriptor sink(open("/dev/null", O_WRONLY | O_CLOEXEC));
+  dup2(sink.get(), STDOUT_FILENO);
+  games.reset();
+  server.reset();
+  dup2(original.get(), STDOUT_FILENO);
+  EXPECT_TRUE(has_answered);
+  EXPECT_EQ(size, std::ssize(text));
+  EXPECT_EQ(text, "first line\n");
+}
+
+// This game and the next two report by their exit status.
+TEST_F(GameProcessSetTest, OrphanOfAGameGoesToTheForkServer) {
+  start_server([] {
+    std::array<int, 2> ends{};
+    check(pipe(ends.data()) == 0, "cannot create a pipe");
+    if (fork() == 0) {
+      const pid_t parent_pid = getpid();
+      if (fork() == 0) {
+        while (getppid() == parent_pid) {
+        }
+        const pid_t adopter_pid = getppid();
+        std::ignore = write(ends[1], &adopter_pid, sizeof adopter_pid);
+      }
+      _exit(0);
+    }
+    pid_t adopter_pid = 0;
+    std::ignore = read(ends[0], &adopter_pid, sizeof adopter_pid);
+    _exit(adopter_pid == getppid() ? 7 : 8);
+  });
+  EXPECT_THAT(wait_for_response(*start_load()).get_message(), HasSubstr("status 7"));
+}
+
+TEST_F(GameProcessSetTest, GameIsTheFirstVictimOfTheOomKillerUnderAnyLocale) {
+  struct Grouping : std::numpunct<char> {
+    [[nodiscard]] std::string do_grouping() const override { return "\3"; }
+  };
+  const std::locale original = std::locale::global(std::locale(std::locale(), new Grouping));
+  start_server([] { _exit(*read_file("/proc/self/oom_score_adj") == "1000\n" ? 7 : 8); });
+  std::locale::global(original);
+  EXPECT_THAT(wait_for_response(*start_load()).get_message(), HasSubstr("status 7"));
+}
+
+// A game is in a background process group, where a read of the terminal raises SIGTTIN.
+TEST_F(GameProcessSetTest, TerminalCannotStopAGame) {
+  start_server([] { _exit(std::signal(SIGTTIN, SIG_DFL) == SIG_IGN ? 7 : 8); });
+  EXPECT_THAT(wait_for_response(*start_load()).get_message(), HasSubstr("status 7"));
 }
 
 }  // namespace

@@ -120,14 +120,16 @@ void GameInstance::check_load_timeout() {
   }
 }
 
+// The low priority makes the game wait for a busy core, which is no evidence against it. Reading
+// that wait costs a file for each thread, so it is read only when it could decide.
 void GameInstance::check_tick_timeout(Duration elapsed) {
   const Duration timeout = context_.options.game_tick_timeout;
-  if (timeout > 0s && elapsed >= timeout) {
+  process_->lower_priority();
+  if (timeout > 0s && elapsed >= timeout && elapsed - process_->read_cpu_wait() >= timeout) {
     record_crash(
         make_error(StatusCode::kInternal, "the game did not return within {} ms", timeout / 1ms));
     return;
   }
-  process_->lower_priority();
   schedule_check(kTickCheckInterval,
                  [this, elapsed] { check_tick_timeout(elapsed + kTickCheckInterval); });
 }

@@ -42,7 +42,7 @@ struct ProcessRequest {
 
 // RLIMIT_DATA, unlike RLIMIT_AS, ignores the address space that a runtime only reserves.
 void limit_memory(std::uint64_t limit_bytes) {
-  std::ofstream("/proc/self/oom_score_adj") << 1000;
+  std::ofstream("/proc/self/oom_score_adj") << "1000";  // A locale would format a number.
   std::ifstream status("/proc/self/status");
   std::uint64_t inherited_kib = 0;
   for (std::string word; status >> word && word != "VmData:";) {
@@ -179,11 +179,13 @@ class ServerLoop {
 [[noreturn]] void run_server(const GameDefinition& game, FileDescriptor socket) noexcept {
   set_thread_name("fork-server");
   // A terminal or a service manager sends these to every process, and only the node may act.
-  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP, SIGPIPE, SIGTTOU}) {
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP, SIGPIPE, SIGTTIN, SIGTTOU}) {
     std::signal(signal_number, SIG_IGN);
   }
   raise_descriptor_limit();
-  prctl(PR_SET_PDEATHSIG, SIGKILL);  // Until the loop can notice the end of the node.
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);  // A crash must not lose the lines before it.
+  prctl(PR_SET_CHILD_SUBREAPER, 1);          // A node that is process 1 reaps no orphan.
+  prctl(PR_SET_PDEATHSIG, SIGKILL);          // Until the loop can notice the end of the node.
   const Status status = catch_game_exception(
       [&] { return game.load_shared_assets ? game.load_shared_assets() : Status(); });
   prctl(PR_SET_PDEATHSIG, 0);
@@ -202,6 +204,12 @@ Result<std::unique_ptr<ForkServer>> ForkServer::start(const GameDefinition& game
   Result<std::array<FileDescriptor, 2>> sockets = create_socket_pair();
   TICKWIRE_RETURN_IF_ERROR(sockets);
   auto& [node_end, server_end] = *sockets;
+  std::vector<OutputRelay> relays;
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+    Result<OutputRelay> relay = OutputRelay::create(descriptor);
+    TICKWIRE_RETURN_IF_ERROR(relay);
+    relays.push_back(*std::move(relay));
+  }
   std::fflush(nullptr);
   const pid_t pid = fork();
   if (pid < 0) {
@@ -209,9 +217,18 @@ Result<std::unique_ptr<ForkServer>> ForkServer::start(const GameDefinition& game
   }
   if (pid == 0) {
     node_end = {};
+    for (OutputRelay& relay : relays) {
+      std::move(relay).redirect_target();
+    }
     run_server(game, std::move(server_end));
   }
-  return std::unique_ptr<ForkServer>(new ForkServer(pid, std::move(node_end)));
+  server_end = {};
+  std::unique_ptr<ForkServer> server(new ForkServer(pid, std::move(node_end)));
+  server->relays_ = std::move(relays);
+  for (OutputRelay& relay : server->relays_) {
+    TICKWIRE_RETURN_IF_ERROR(relay.start_threads());
+  }
+  return server;
 }
 
 ForkServer::~ForkServer() {
@@ -220,6 +237,10 @@ ForkServer::~ForkServer() {
     kill(pid_, SIGKILL);
   }
   waitpid(pid_, nullptr, 0);
+  const TimePoint deadline = read_monotonic_clock() + kGameExitTimeout;
+  for (const OutputRelay& relay : relays_) {
+    relay.wait_until_drained(deadline);
+  }
 }
 
 Status ForkServer::wait_until_ready() {

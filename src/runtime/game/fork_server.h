@@ -5,7 +5,9 @@
 #include <sys/types.h>
 
 #include <memory>
+#include <vector>
 
+#include "runtime/game/output_relay.h"
 #include "runtime/system/system.h"
 #include "tickwire/game.h"
 
@@ -23,7 +25,8 @@ class ForkServer {
   static Result<std::unique_ptr<ForkServer>> start(const GameDefinition& game);
   ForkServer(const ForkServer&) = delete;
   ForkServer& operator=(const ForkServer&) = delete;
-  // Waits until the game processes have ended, which takes a second at most.
+  // Waits until the game processes have ended, and their output is written. Each takes a
+  // second at most.
   ~ForkServer();
 
   // Returns the outcome of loading the assets. Call it once, before the functions below.
@@ -41,6 +44,7 @@ class ForkServer {
 
   pid_t pid_;
   FileDescriptor socket_;
+  std::vector<OutputRelay> relays_;
   bool is_ready_ = false;
 };
 

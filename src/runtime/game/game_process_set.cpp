@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
+#include <map>
 
 #include "common/error.h"
 #include "runtime/game/game_channel.h"
@@ -14,6 +15,20 @@
 
 namespace tickwire {
 namespace {
+
+// By the directory of each thread, the time for which it has been runnable but not running.
+using ThreadWaits = std::map<std::filesystem::path, Duration>;
+
+ThreadWaits read_thread_waits(pid_t pid) {
+  ThreadWaits waits;
+  for (const std::filesystem::path& thread : list_thread_directories(pid)) {
+    std::int64_t run_ns = 0;
+    std::int64_t wait_ns = 0;
+    std::ifstream(thread / "schedstat") >> run_ns >> wait_ns;
+    waits[thread] = std::chrono::nanoseconds(wait_ns);
+  }
+  return waits;
+}
 
 std::string describe_end(const GameNotice& notice) {
   using Kind = GameNotice::Kind;
@@ -53,6 +68,7 @@ class GameProcessSet::Process final : public GameProcess {
 
   void send_request(ByteSpan request, bool is_awaited) override {
     set_unanswered(true);
+    earlier_waits_.reset();
     if (end_.is_ok() && request.size() > kMaxGameMessageBytes) {
       end_ = make_error(StatusCode::kInternal, "the match's state exceeds {} bytes",
                         kMaxGameMessageBytes);
@@ -100,6 +116,9 @@ class GameProcessSet::Process final : public GameProcess {
   }
 
   void lower_priority() override {
+    if (!earlier_waits_) {
+      earlier_waits_ = read_thread_waits(pid_);
+    }
     if (set_.can_raise_priority_ && pid_ > 0 && !has_low_priority_) {
       has_low_priority_ = lower_thread_priority(pid_, /*earlier_request_count=*/0);
     }
@@ -111,14 +130,14 @@ class GameProcessSet::Process final : public GameProcess {
 
   // Of the thread that has waited longest. Reads files of /proc.
   [[nodiscard]] Duration read_cpu_wait() const override {
-    std::int64_t max_wait_ns = 0;
-    for (const std::filesystem::path& thread : list_thread_directories(pid_)) {
-      std::int64_t run_ns = 0;
-      std::int64_t wait_ns = 0;
-      std::ifstream(thread / "schedstat") >> run_ns >> wait_ns;
-      max_wait_ns = std::max(max_wait_ns, wait_ns);
+    Duration max_wait{};
+    for (auto [thread, wait] : read_thread_waits(pid_)) {
+      if (earlier_waits_ && earlier_waits_->contains(thread)) {
+        wait -= earlier_waits_->at(thread);
+      }
+      max_wait = std::max(max_wait, wait);
     }
-    return std::chrono::nanoseconds(max_wait_ns);
+    return max_wait;
   }
 
  private:
@@ -170,6 +189,7 @@ class GameProcessSet::Process final : public GameProcess {
   pid_t pid_ = 0;
   bool is_unanswered_ = false;
   bool has_low_priority_ = false;
+  std::optional<ThreadWaits> earlier_waits_;  // At this request's first `lower_priority`.
   Status end_;  // Not OK once the process has ended. Last, because `start` sets the others.
 };
 

@@ -7,6 +7,7 @@
 #include <ctime>
 #include <thread>
 
+#include "runtime/system/system.h"
 #include "support/test_game.h"
 #include "support/thread_start_failure.h"
 #include "tickwire/server.h"
@@ -81,6 +82,8 @@ class LoopingGame : public tickwire::test::TestGame {
       static const tickwire::test::ThreadStartFailure failure;
     } else if (command == "recover-from-fault") {
       recover_from_fault();
+    } else if (command == "compute") {
+      tickwire::consume_cpu_time(std::chrono::milliseconds(300));
     } else if (command == "get-asset-loads") {
       context.set_command_reply(asset_loads);
     }
