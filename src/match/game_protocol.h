@@ -11,7 +11,7 @@
 
 namespace tickwire {
 
-inline constexpr std::uint32_t kGameProtocolVersion = 2;
+inline constexpr std::uint32_t kGameProtocolVersion = 3;
 inline constexpr std::size_t kMaxGameMessageBytes = std::size_t{512} << 20;
 
 // The first request. Creates the instance, and is answered with GameTraits.

@@ -10,7 +10,7 @@
 
 namespace tickwire::replication {
 
-inline constexpr std::uint8_t kProtocolVersion = 7;
+inline constexpr std::uint8_t kProtocolVersion = 8;
 
 // The peer link delivers a message of several datagrams whole or not at all. So a range of the log
 // above kMaxSliceBytes is sent in slices of kBulkSliceBytes, each of which fits one datagram.

@@ -20,7 +20,7 @@
 
 namespace tickwire {
 
-inline constexpr std::uint8_t kProtocolVersion = 6;
+inline constexpr std::uint8_t kProtocolVersion = 7;
 inline constexpr std::size_t kMaxReplicaCount = 6;
 
 // Random, and chosen by the client for one connection. Replies echo it, and keys depend on it.
