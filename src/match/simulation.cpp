@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "match/crash_key.h"
 #include "match/event_types.h"
 #include "match/game_restore.h"
 #include "world/spawn_keys.h"
@@ -196,7 +197,9 @@ Status Simulation::complete_tick(const Frame& frame) {
   for (const std::string& command : frame.backend_commands) {
     outputs_.command_receipts.emplace_back();
     is_in_backend_command_ = true;
+    set_executing_player(make_crash_key(CrashSite::kRequest, command));
     run_backend_command(command);
+    set_executing_player(kNoPlayer);
     is_in_backend_command_ = false;
   }
   run_inputs(frame.inputs);
@@ -204,7 +207,9 @@ Status Simulation::complete_tick(const Frame& frame) {
   setup_.game->step(*this);
   // After `step`, so that the result includes the inputs and events of the last tick.
   if (frame.has_end_request && !outputs_.is_last) {
+    set_executing_player(make_crash_key(CrashSite::kRequest, kEndRequestName));
     setup_.game->handle_end_request(*this);
+    set_executing_player(kNoPlayer);
   }
   while (!kicked_players_.empty()) {
     const PlayerIndex player = kicked_players_.front();

@@ -104,6 +104,44 @@ TEST_P(ReplicatedCommandTest, KickInvalidatesOnlyEarlierTokensAcrossFailovers) {
   EXPECT_EQ(connect_with_token(later_token), DisconnectReason::kNone);
 }
 
+TEST_P(ReplicatedCommandTest, KickOfAPlayerWithoutASeatInvalidatesEarlierTokens) {
+  start_match(6, GetParam());
+  const std::string earlier_token = issue_token();
+  EXPECT_THAT(get_error(KickPlayerRequest{"m", "alice"}),
+              is_error(StatusCode::kNotFound, "no seat"));
+  const std::string later_token = issue_token();
+  EXPECT_EQ(connect_with_token(earlier_token), DisconnectReason::kKicked);
+  EXPECT_EQ(connect_with_token(later_token), DisconnectReason::kNone);
+}
+
+TEST_F(BackendCommandTest, ConcurrentRostersFillAMatchAndNoMore) {
+  start_cluster({.cluster = {.node_count = 3}});
+  MatchSpec spec = make_test_spec("m");
+  spec.tick_rate = 20;
+  spec.player_capacity = 100;
+  call<MatchStatus>(CreateMatchRequest{spec});
+  std::vector<ControlRequest> requests;
+  requests.reserve(120);
+  for (int index = 0; index < 120; ++index) {
+    requests.emplace_back(ReserveSeatsRequest{"m", {{"player-" + std::to_string(index)}}});
+  }
+  std::map<StatusCode, int> counts;
+  for (const ControlResponse& response : call_concurrently(requests)) {
+    ++counts[response.status.get_code()];
+  }
+  EXPECT_THAT(counts, testing::ElementsAre(testing::Pair(StatusCode::kOk, 100),
+                                           testing::Pair(StatusCode::kFailedPrecondition, 20)));
+}
+
+TEST_F(BackendCommandTest, RosterWaitsForSlowDisks) {
+  start_match();
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).set_conditions({.fsync_delay = 1200ms});
+  }
+  EXPECT_EQ(call<RosterTokens>(ReserveSeatsRequest{"m", {{"alice"}}}, backend_node).tokens.size(),
+            1U);
+}
+
 // The other standby saves the kick, and is then paused with the primary.
 TEST_F(BackendCommandTest, StandbyThatMissedAKickIssuesNoRevokedToken) {
   start_match();

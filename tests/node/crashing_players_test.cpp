@@ -1,4 +1,4 @@
-// Several players of one match whose commands crash the game.
+// Players and backend requests that crash the game of one match.
 #include "match/simulation.h"
 #include "node/cluster_fixture.h"
 #include "test_support/fault_commands.h"
@@ -8,6 +8,9 @@ namespace {
 
 // Says whether the process fails in an input, or in Game::step if `input` is nullptr.
 using FailurePredicate = std::function<bool(const InputContext* input)>;
+
+// A backend command after which Game::step crashes.
+constexpr std::string_view kCorruptingCommand = "corrupt";
 
 class FailingGame : public TestGame {
  public:
@@ -19,19 +22,39 @@ class FailingGame : public TestGame {
     TestGame::apply_input(context, input);
   }
 
+  void handle_backend_command(TickContext& context, std::string_view command) override {
+    if (command == kCrashCommand || command == kHangCommand) {
+      inject_fault(context, command == kCrashCommand ? GameFault::kCrash : GameFault::kHang);
+    }
+    has_corrupt_state_ = has_corrupt_state_ || command == kCorruptingCommand;
+    TestGame::handle_backend_command(context, command);
+  }
+
+  void handle_end_request(TickContext& context) override {
+    inject_fault(context, GameFault::kCrash);
+  }
+
   void step(TickContext& context) override {
+    if (has_corrupt_state_) {
+      inject_fault(context, GameFault::kCrash);
+    }
     inject_failure(context, nullptr);
     TestGame::step(context);
   }
 
  private:
+  static void inject_fault(TickContext& context, GameFault fault) {
+    dynamic_cast<Simulation&>(context).get_fault_hook()(fault);
+  }
+
   void inject_failure(TickContext& context, const InputContext* input) const {
     if (should_fail_ && should_fail_(input)) {
-      dynamic_cast<Simulation&>(context).get_fault_hook()(GameFault::kKill);
+      inject_fault(context, GameFault::kKill);
     }
   }
 
   const FailurePredicate& should_fail_;
+  bool has_corrupt_state_ = false;
 };
 
 // The parameter is the duration of Game::restore in ms. The inputs that arrive during it run in a
@@ -83,6 +106,16 @@ class CrashingPlayersTest : public ClusterTest, public testing::WithParamInterfa
     return std::ranges::count(clients, reason, &Client::get_disconnect_reason);
   }
 
+  DisconnectReason connect_with_token(const std::string& token) {
+    const Client& client =
+        players.emplace_back(*cluster, ClientOptions{.schema = game.schema}, token).get_client();
+    cluster->run_for(1s);
+    EXPECT_EQ(client.has_view(), client.get_disconnect_reason() == DisconnectReason::kNone);
+    return client.get_disconnect_reason();
+  }
+
+  std::string issue_token() { return call<IssuedToken>(IssueTokenRequest{"m", "player-0"}).token; }
+
   std::string_view command = kCrashCommand;
   FailurePredicate should_fail;
   std::vector<Client*> clients;
@@ -106,6 +139,52 @@ TEST_P(CrashingPlayersTest, CrashesThatAreFarApartOnlyRemoveTheirPlayers) {
   EXPECT_EQ(count_crashes(), 4);
   EXPECT_EQ(count_clients(DisconnectReason::kCrashedGame), 4);
   EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount - 4);
+}
+
+TEST_P(CrashingPlayersTest, KickDuringTheCrashOfItsPlayerInvalidatesEarlierTokens) {
+  const std::string earlier_token = issue_token();
+  ASSERT_TRUE(clients[0]->submit_command(to_byte_span(kHangCommand), cluster->get_time()).is_ok());
+  cluster->run_for(500ms);
+  EXPECT_THAT(get_error(KickPlayerRequest{"m", "player-0"}),
+              is_error(StatusCode::kNotFound, "its earlier tokens are now invalid"));
+  cluster->run_for(12s);
+  EXPECT_EQ(connect_with_token(earlier_token), DisconnectReason::kKicked);
+}
+
+TEST_P(CrashingPlayersTest, EvictedPlayerCannotReturnWhileItsCrashCounts) {
+  const std::array earlier_tokens{issue_token(), issue_token()};
+  ASSERT_TRUE(clients[0]->submit_command(to_byte_span(command), cluster->get_time()).is_ok());
+  cluster->run_for(1s);
+  EXPECT_EQ(connect_with_token(earlier_tokens[0]), DisconnectReason::kKicked);
+  EXPECT_EQ(connect_with_token(issue_token()), DisconnectReason::kCrashedGame);
+  cluster->run_for(8s);
+  EXPECT_EQ(connect_with_token(earlier_tokens[1]), DisconnectReason::kKicked);
+  EXPECT_EQ(connect_with_token(issue_token()), DisconnectReason::kNone);
+  EXPECT_EQ(count_crashes(), 1);
+}
+
+TEST_P(CrashingPlayersTest, BackendCommandCrashesTheGameOnceHoweverOftenItIsRepeated) {
+  std::ptrdiff_t expected_count = 0;
+  for (const std::string_view text : {kCrashCommand, kHangCommand, kCorruptingCommand}) {
+    const SendCommandRequest request{"m", std::string(text), std::to_string(++expected_count)};
+    const std::vector<ControlResponse> responses = call_concurrently(
+        {SendCommandRequest{"m", "before"}, request, SendCommandRequest{"m", "x"}});
+    EXPECT_EQ(std::ranges::count_if(responses,
+                                    [](const auto& response) { return response.status.is_ok(); }),
+              2)
+        << text;
+    EXPECT_THAT(get_error(request), is_error(StatusCode::kUnavailable, "it was not applied"));
+    EXPECT_EQ(count_crashes(), expected_count) << text;
+    cluster->run_for(11s);
+  }
+  EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount);
+}
+
+TEST_P(CrashingPlayersTest, EndRequestThatCrashesTheGameAbortsNoMatch) {
+  EXPECT_THAT(get_error(EndMatchRequest{"m"}),
+              is_error(StatusCode::kUnavailable, "crashed in a tick with this end request"));
+  EXPECT_EQ(count_crashes(), 1);
+  EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount);
 }
 
 class KilledPrimaryTest : public CrashingPlayersTest {

@@ -1,6 +1,9 @@
 #include "node/replica/backend_queue.h"
 
 #include <algorithm>
+#include <set>
+
+#include "node/replica/recent_crashes.h"
 
 namespace tickwire {
 namespace {
@@ -15,6 +18,13 @@ constexpr std::size_t kMaxUnsavedRequestCount = 4096;
 bool has_command_id(const Frame& frame, const std::string& command_id) {
   return !command_id.empty() &&
          std::ranges::count(frame.command_receipts, command_id, &CommandReceipt::command_id) > 0;
+}
+
+Status make_recent_crash_error(std::string_view request_name) {
+  return make_error(StatusCode::kUnavailable,
+                    "the game has crashed in a tick with this {}; it was not applied, and is "
+                    "refused until {} s after the last crash",
+                    request_name, kCrashWindow / 1s);
 }
 
 }  // namespace
@@ -46,11 +56,22 @@ void BackendQueue::add_request(Request request, Callback<ServeResponse> respond)
   waiting_.push_back({std::move(request), std::move(respond)});
 }
 
-void BackendQueue::request_end() {
+Status BackendQueue::request_end() {
+  if (has_end_crashed_) {
+    return make_recent_crash_error("end request");
+  }
   count_before_end_ = count_before_end_.value_or(waiting_.size());
+  return {};
 }
 
-void BackendQueue::fill_frame(Frame& frame) {
+void BackendQueue::fill_frame(Frame& frame, std::span<const GameCrash> crashes) {
+  has_end_crashed_ = has_crash(crashes, CrashSite::kRequest, kEndRequestName);
+  if (has_end_crashed_) {
+    count_before_end_.reset();
+  }
+  if (!crashes.empty() && crashes.back().tick + 1 == frame.tick) {
+    return;
+  }
   const std::size_t max_count =
       std::min(kMaxRequestsPerTick, count_before_end_.value_or(waiting_.size()));
   std::size_t count = 0;
@@ -58,9 +79,12 @@ void BackendQueue::fill_frame(Frame& frame) {
     Entry& entry = waiting_.front();
     const auto* const command = std::get_if<SendCommandRequest>(&entry.request);
     const auto* const roster = std::get_if<ReserveSeatsRequest>(&entry.request);
-    // A roster has a tick of its own, so that each kick is either before or after its tokens.
-    if (count > 0 && (roster != nullptr ||
-                      std::holds_alternative<ReserveSeatsRequest>(unsaved_.back().request))) {
+    // Rosters share a tick only with each other, so that each kick is either before or after their
+    // tokens.
+    const std::size_t player_count = roster != nullptr ? roster->players.size() : 0;
+    if (count > 0 && (std::holds_alternative<ReserveSeatsRequest>(unsaved_.back().request) !=
+                          (roster != nullptr) ||
+                      frame.reservations.size() + player_count > kMaxPlayerCount)) {
       break;
     }
     if (roster != nullptr) {
@@ -70,7 +94,7 @@ void BackendQueue::fill_frame(Frame& frame) {
     } else if (has_command_id(frame, command->command_id)) {
       break;  // The next tick finds the first reply in the command table.
     } else {
-      add_command(*command, entry, frame);
+      add_command(*command, crashes, entry, frame);
     }
     entry.tick = frame.tick;
     unsaved_.push_back(std::move(entry));
@@ -83,10 +107,39 @@ void BackendQueue::fill_frame(Frame& frame) {
   }
 }
 
-void BackendQueue::add_command(const SendCommandRequest& request, Entry& entry,
+void BackendQueue::return_requests(Frame& frame, PlayerIndex crash_key) {
+  for (; !unsaved_.empty() && unsaved_.back().tick == frame.tick; unsaved_.pop_back()) {
+    Entry& entry = unsaved_.back();
+    if (const auto* const command = std::get_if<SendCommandRequest>(&entry.request);
+        command != nullptr && entry.is_in_frame &&
+        make_crash_key(CrashSite::kRequest, command->command) == crash_key) {
+      entry.respond(
+          {Outcome::kAnswered,
+           {make_error(StatusCode::kInternal,
+                       R"(the command crashed the game of match "{}", and was not applied)",
+                       command->match_id)}});
+      continue;
+    }
+    waiting_.push_front({std::move(entry.request), std::move(entry.respond)});
+    if (count_before_end_) {
+      ++*count_before_end_;
+    }
+  }
+  std::erase_if(frame.seat_changes,
+                [](const SeatChange& change) { return change == make_kick(change.player); });
+  frame.reservations.clear();
+  frame.backend_commands.clear();
+  frame.command_receipts.clear();
+  frame.has_backend_request = frame.has_end_request = false;
+}
+
+void BackendQueue::add_command(const SendCommandRequest& request,
+                               std::span<const GameCrash> crashes, Entry& entry,
                                Frame& frame) const {
   if (auto response = find_command_response(match_, request, frame.tick)) {
     entry.response = *std::move(response);
+  } else if (has_crash(crashes, CrashSite::kRequest, request.command)) {
+    entry.response.status = make_recent_crash_error("command");
   } else if (!request.command_id.empty() && match_.get_command_table().is_full()) {
     entry.response.status = make_error(
         StatusCode::kResourceExhausted,
@@ -100,17 +153,20 @@ void BackendQueue::add_command(const SendCommandRequest& request, Entry& entry,
 }
 
 void BackendQueue::add_kick(const KickPlayerRequest& request, Entry& entry, Frame& frame) const {
-  if (const auto player = match_.get_seat_table().find_player(request.player_id)) {
+  const SeatTable& seats = match_.get_seat_table();
+  const std::optional<PlayerIndex> player = seats.find_player(request.player_id);
+  if (player) {
     frame.seat_changes.push_back(make_kick(*player));
-    entry.is_in_frame = true;
-    entry.response.body = AppliedTick{frame.tick};
-  } else if (match_.get_seat_table().has_reservation(request.player_id, frame.tick)) {
+  } else {
     frame.reservations.push_back({request.player_id, 0});
-    entry.is_in_frame = true;
+  }
+  entry.is_in_frame = true;
+  if (player || seats.has_reservation(request.player_id, frame.tick)) {
     entry.response.body = AppliedTick{frame.tick};
   } else {
     entry.response.status =
-        make_error(StatusCode::kNotFound, R"(player "{}" has no seat in match "{}")",
+        make_error(StatusCode::kNotFound,
+                   R"(player "{}" has no seat in match "{}"; its earlier tokens are now invalid)",
                    request.player_id, request.match_id);
   }
 }
@@ -127,12 +183,23 @@ void BackendQueue::add_roster(const ReserveSeatsRequest& request, Entry& entry,
       return;
     }
   }
-  const auto new_count = static_cast<std::size_t>(
-      std::ranges::count_if(request.players, [&](const RosterPlayer& player) {
-        return !seats.has_reservation(player.player_id, frame.tick) &&
-               !seats.find_player(player.player_id);
-      }));
-  if (const std::size_t free_count = seats.count_free_seats(frame.tick); new_count > free_count) {
+  // The ids for which this frame takes a free seat.
+  std::set<std::string_view> new_ids;
+  const auto add_id = [&](const std::string& player_id) {
+    if (!seats.has_reservation(player_id, frame.tick) && !seats.find_player(player_id)) {
+      new_ids.insert(player_id);
+    }
+  };
+  for (const SeatReservation& reservation : frame.reservations) {
+    add_id(reservation.player_id);
+  }
+  const std::size_t earlier_count = new_ids.size();
+  for (const RosterPlayer& player : request.players) {
+    add_id(player.player_id);
+  }
+  const std::size_t new_count = new_ids.size() - earlier_count;
+  if (const std::size_t free_count = seats.count_free_seats(frame.tick) - earlier_count;
+      new_count > free_count) {
     entry.response.status = make_error(StatusCode::kFailedPrecondition,
                                        R"(match "{}" has {} free seats, but the roster needs {})",
                                        request.match_id, free_count, new_count);

@@ -24,11 +24,14 @@ class BackendQueue {
   explicit BackendQueue(const Match& match) : match_(match) {}
 
   void add_request(Request request, Callback<ServeResponse> respond);
-  // The end follows the requests that are waiting now.
-  void request_end();
+  // The end follows the requests that are waiting now. Fails if an end has just crashed the game.
+  Status request_end();
 
-  // Moves waiting requests into `frame`, in order, up to a limit per tick.
-  void fill_frame(Frame& frame);
+  // Moves waiting requests into `frame`, in order, up to a limit per tick, and refuses those that
+  // have caused one of the recent `crashes`. A tick that a crash has interrupted gets no request.
+  void fill_frame(Frame& frame, std::span<const GameCrash> crashes);
+  // Undoes that for a `frame` in which the game has crashed, and fails a command with `crash_key`.
+  void return_requests(Frame& frame, PlayerIndex crash_key);
   // Call one of these two after the simulation of that frame.
   void record_replies(const Frame& frame);
   void record_failed_tick(Tick tick);
@@ -52,7 +55,8 @@ class BackendQueue {
     ControlResponse response{};
   };
 
-  void add_command(const SendCommandRequest& request, Entry& entry, Frame& frame) const;
+  void add_command(const SendCommandRequest& request, std::span<const GameCrash> crashes,
+                   Entry& entry, Frame& frame) const;
   void add_kick(const KickPlayerRequest& request, Entry& entry, Frame& frame) const;
   void add_roster(const ReserveSeatsRequest& request, Entry& entry, Frame& frame) const;
   // `cause` precedes "before tick N was saved" in the error of a request that is in a frame.
@@ -62,6 +66,7 @@ class BackendQueue {
   std::deque<Entry> waiting_;
   std::deque<Entry> unsaved_;
   std::optional<std::size_t> count_before_end_;  // Of `waiting_`, if the end was requested.
+  bool has_end_crashed_ = false;
 };
 
 }  // namespace tickwire

@@ -1,11 +1,50 @@
 #include "node/replica/crash_handler.h"
 
+#include "node/replica/recent_crashes.h"
 #include "node/services/control.h"
 
 namespace tickwire {
 namespace {
 
 constexpr Duration kHandoverTimeout = 500ms;
+
+struct CrashCause {
+  PlayerIndex key = kNoPlayer;  // For GameCrash::player.
+  std::string description{};
+};
+
+// `reported_key` is GameCrashReport::player, and `frame` is the one that the game was running.
+CrashCause find_crash_cause(PlayerIndex reported_key, const Frame& frame, const SeatTable& seats) {
+  for (const SeatChange& change : frame.seat_changes) {
+    if (change.player == reported_key && change.kind == SeatChange::Kind::kJoin) {
+      return {make_crash_key(CrashSite::kJoin, change.player_id),
+              fmt::format(R"(; refusing player "{}")", change.player_id)};
+    }
+  }
+  if (seats.is_occupied(reported_key)) {
+    const std::string& player_id = seats.get_seat(reported_key).player_id;
+    const PlayerIndex key = make_crash_key(CrashSite::kInput, player_id);
+    const auto seat_count = std::ranges::count_if(seats.get_seats(), [&](const Seat& seat) {
+      return seat.state != SeatState::kFree &&
+             make_crash_key(CrashSite::kInput, seat.player_id) == key;
+    });
+    // A key that fits two seats would evict both.
+    return {seat_count == 1 ? key : reported_key,
+            fmt::format(R"(; evicting player "{}")", player_id)};
+  }
+  // A request may also leave a state that crashes a later call of its tick, so a crash outside the
+  // handlers counts against the tick's last request.
+  CrashCause cause;
+  for (const std::string& command : frame.backend_commands) {
+    cause = {make_crash_key(CrashSite::kRequest, command), "; refusing a command of the backend"};
+    if (cause.key == reported_key) {
+      return cause;
+    }
+  }
+  return frame.has_end_request ? CrashCause{make_crash_key(CrashSite::kRequest, kEndRequestName),
+                                            "; refusing the end request"}
+                               : cause;
+}
 
 }  // namespace
 
@@ -14,28 +53,21 @@ std::vector<GameCrash> CrashHandler::get_crashes() const {
     return std::pair(crashes.empty() ? 0 : crashes.back().tick, crashes.size());
   };
   const std::vector<GameCrash> recorded = read_game_crashes(context_.replica.get_config());
-  return get_order(recorded) >= get_order(crashes_) ? recorded : crashes_;
+  return select_recent_crashes(get_order(recorded) >= get_order(crashes_) ? recorded : crashes_,
+                               runner_.get_tick(), context_.spec.tick_rate);
 }
 
 std::optional<MatchAbort> CrashHandler::handle_crash(const GameCrashReport& report) {
-  const Tick tick = runner_.get_tick();
-  const SeatTable& seats = runner_.get_match().get_seat_table();
-  std::string detail = report.cause.get_message();
-  GameCrash crash{tick};
-  if (const SeatChange* const join = runner_.find_join(report.player)) {
-    crash.player = make_join_crash_key(join->player_id);
-    detail += fmt::format(R"(; refusing player "{}")", join->player_id);
-  } else if (seats.is_occupied(report.player)) {
-    crash.player = report.player;
-    detail += fmt::format(R"(; evicting player "{}")", seats.get_seat(report.player).player_id);
-  }
-  context_.report_event(NodeEventKind::kGameCrashed, detail);
+  const Frame* const frame = runner_.find_started_frame();
+  const CrashCause cause =
+      frame == nullptr
+          ? CrashCause()
+          : find_crash_cause(report.player, *frame, runner_.get_match().get_seat_table());
+  context_.report_event(NodeEventKind::kGameCrashed,
+                        report.cause.get_message() + cause.description);
+  runner_.return_backend_requests(report.player);
 
   std::vector<GameCrash> crashes = get_crashes();
-  const auto window_tick_count = static_cast<Tick>(kCrashWindow * context_.spec.tick_rate / 1s);
-  if (!crashes.empty() && tick > crashes.back().tick + window_tick_count) {
-    crashes.clear();
-  }
   // One more crash in a row probably has its cause in the match's state, and not in a player.
   if (crashes.size() >= kMaxGameCrashCount) {
     return MatchAbort{MatchAbort::Cause::kGameCrash,
@@ -47,7 +79,7 @@ std::optional<MatchAbort> CrashHandler::handle_crash(const GameCrashReport& repo
                       fmt::format("the game crashed, and the match has no standby: {}",
                                   report.cause.get_message())};
   }
-  crashes.push_back(crash);
+  crashes.push_back({runner_.get_tick(), cause.key});
   crashes_ = std::move(crashes);
   crash_time_ = context_.get_now();
   context_.replica.request_crash_handover(crashes_, crash_time_);

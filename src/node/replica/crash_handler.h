@@ -7,7 +7,8 @@
 namespace tickwire {
 
 // The interrupted tick was never replicated. A standby with a loaded game, or else this replica
-// with a new instance, runs that tick number again, without the player that the game was handling.
+// with a new instance, runs that tick number again, without the player or the request that the game
+// was handling.
 class CrashHandler {
  public:
   // Both references must outlive the handler.
@@ -21,7 +22,7 @@ class CrashHandler {
 
   // False while a standby is about to take the match.
   [[nodiscard]] bool may_restore_game() const;
-  // The latest crashes in a row, of this primary and of earlier ones.
+  // The crashes in a row, of this primary and of earlier ones, until kCrashWindow after the last.
   [[nodiscard]] std::vector<GameCrash> get_crashes() const;
 
  private:

@@ -1,10 +1,9 @@
 #include "node/replica/match_runner.h"
 
-#include <xxhash.h>
-
 #include "common/error.h"
 #include "match/match_id.h"
 #include "node/broadcast/broadcast_publisher.h"
+#include "node/replica/recent_crashes.h"
 
 namespace tickwire {
 
@@ -14,12 +13,6 @@ bool is_match_unused(const Match& match, Tick tick) {
          !match.get_command_table().has_applied_command() &&
          tick >= static_cast<Tick>(kUnusedMatchTimeout / 1s * spec.tick_rate) &&
          is_generated_match_id(spec.match_id);
-}
-
-PlayerIndex make_join_crash_key(std::string_view player_id) {
-  constexpr std::size_t kFirstKey = kMaxPlayerCount + kMaxSpectatorCount;
-  return static_cast<PlayerIndex>(kFirstKey + XXH3_64bits(player_id.data(), player_id.size()) %
-                                                  (kNoPlayer - kFirstKey));
 }
 
 MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, ReplicaId replica_id,
@@ -38,9 +31,9 @@ MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, Replica
   }
 }
 
-void MatchRunner::fill_frame(Frame& frame) {
+void MatchRunner::fill_frame(Frame& frame, std::span<const GameCrash> crashes) {
   frame_kind_policy_.select_kind(frame);
-  backend_queue_.fill_frame(frame);
+  backend_queue_.fill_frame(frame, crashes);
   sessions_.fill_frame(frame, context_.get_now());
   frame.has_end_request |= frame.seat_changes.empty() && frame.backend_commands.empty() &&
                            is_match_unused(*match_, frame.tick);
@@ -48,18 +41,43 @@ void MatchRunner::fill_frame(Frame& frame) {
   match_->prepare_frame(frame);
 }
 
-void MatchRunner::refuse_crashing_joins(Frame& frame, const GameCrash& crash) {
-  if (tick_ > crash.tick + static_cast<Tick>(kCrashWindow * match_->get_spec().tick_rate / 1s)) {
-    return;
-  }
+void MatchRunner::refuse_crashing_joins(Frame& frame, std::span<const GameCrash> crashes) {
   std::erase_if(frame.seat_changes, [&](const SeatChange& change) {
     const bool is_refused = change.kind == SeatChange::Kind::kJoin &&
-                            make_join_crash_key(change.player_id) == crash.player;
+                            (has_crash(crashes, CrashSite::kJoin, change.player_id) ||
+                             has_crash(crashes, CrashSite::kInput, change.player_id));
     if (is_refused) {
       sessions_.refuse_join(change.session, DisconnectReason::kCrashedGame);
     }
     return is_refused;
   });
+}
+
+// The cancelled reservation revokes the player's tokens, as a kick does.
+void MatchRunner::evict_crashing_player(Frame& frame, const GameCrash& crash) const {
+  const std::span<const Seat> seats = match_->get_seat_table().get_seats();
+  for (std::size_t index = 0; index < seats.size(); ++index) {
+    const Seat& seat = seats[index];
+    const auto player = static_cast<PlayerIndex>(index);
+    if (seat.state == SeatState::kFree ||
+        (player != crash.player && !has_crash({&crash, 1}, CrashSite::kInput, seat.player_id))) {
+      continue;
+    }
+    std::erase_if(frame.seat_changes,
+                  [&](const SeatChange& change) { return change.player == player; });
+    frame.seat_changes.push_back({.kind = SeatChange::Kind::kLeave,
+                                  .player = player,
+                                  .leave_reason = LeaveReason::kCrashedGame});
+    if (seat.has_client()) {
+      frame.reservations.push_back({seat.player_id, 0});
+    }
+  }
+}
+
+void MatchRunner::return_backend_requests(PlayerIndex crash_key) {
+  if (started_frame_) {
+    backend_queue_.return_requests(*started_frame_, crash_key);
+  }
 }
 
 void MatchRunner::start_frame(Term term, bool is_catching_up, std::span<const GameCrash> crashes) {
@@ -69,11 +87,11 @@ void MatchRunner::start_frame(Term term, bool is_catching_up, std::span<const Ga
   } else {
     frame.reset(tick_ + 1, term);
     frame.is_catching_up = is_catching_up;
-    fill_frame(frame);
+    fill_frame(frame, crashes);
   }
   frame.level_outcome = std::exchange(level_outcome_, std::nullopt);
+  refuse_crashing_joins(frame, crashes);
   for (const GameCrash& crash : crashes) {
-    refuse_crashing_joins(frame, crash);
     if (crash.tick != tick_) {
       continue;
     }
@@ -81,13 +99,7 @@ void MatchRunner::start_frame(Term term, bool is_catching_up, std::span<const Ga
     if (!match_->has_saved_state() && frame.kind == FrameKind::kInput) {
       frame.kind = FrameKind::kState;
     }
-    if (match_->get_seat_table().is_occupied(crash.player)) {
-      std::erase_if(frame.seat_changes,
-                    [&](const SeatChange& change) { return change.player == crash.player; });
-      frame.seat_changes.push_back({.kind = SeatChange::Kind::kLeave,
-                                    .player = crash.player,
-                                    .leave_reason = LeaveReason::kCrashedGame});
-    }
+    evict_crashing_player(frame, crash);
   }
   Bytes& bytes = context_.scratch.bytes;
   bytes.clear();
@@ -140,17 +152,6 @@ Status MatchRunner::finish_frame(Term term) {
 void MatchRunner::cancel_frame() {
   started_frame_.reset();
   game_.cancel_requests();
-}
-
-const SeatChange* MatchRunner::find_join(PlayerIndex player) const {
-  if (started_frame_) {
-    for (const SeatChange& change : started_frame_->seat_changes) {
-      if (change.player == player && change.kind == SeatChange::Kind::kJoin) {
-        return &change;
-      }
-    }
-  }
-  return nullptr;
 }
 
 void MatchRunner::produce_abort_frame(Term term, MatchAbort abort) {

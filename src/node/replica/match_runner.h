@@ -20,13 +20,6 @@ class BroadcastPublisher;
 // at least kUnusedMatchTimeout after its start. Its backend then has never learned that id.
 [[nodiscard]] bool is_match_unused(const Match& match, Tick tick);
 
-// Crashes are in a row unless the match has simulated this much time between them.
-inline constexpr Duration kCrashWindow = 10s;
-
-// Returns a hash of `player_id` that is neither a seat nor kNoPlayer. A player with the key of a
-// GameCrash cannot join within kCrashWindow, so one player's joins never abort a match.
-[[nodiscard]] PlayerIndex make_join_crash_key(std::string_view player_id);
-
 class MatchRunner {
  public:
   // Journals `checkpoint`, which is the state of `match`. See MatchGame for `handle_game_activity`.
@@ -35,7 +28,7 @@ class MatchRunner {
               std::function<void()> handle_game_activity);
 
   // The primary's tick. The first gathers the next frame, or takes the one that a crash has
-  // interrupted, and starts the game on it. It evicts the players of the `crashes` of this tick.
+  // interrupted, and starts the game on it. It leaves out whatever has caused the recent `crashes`.
   // The second requires MatchGame::has_tick_outputs, and completes and encodes the frame.
   void start_frame(Term term, bool is_catching_up, std::span<const GameCrash> crashes);
   Status finish_frame(Term term);
@@ -45,8 +38,12 @@ class MatchRunner {
   }
   // Drops the frame that has been started, if there is one.
   void cancel_frame();
-  // Returns the change by which that frame gives the seat of `player` to a new holder, or null.
-  [[nodiscard]] const SeatChange* find_join(PlayerIndex player) const;
+  // That frame, or null.
+  [[nodiscard]] const Frame* find_started_frame() const {
+    return started_frame_ ? &*started_frame_ : nullptr;
+  }
+  // Takes the backend's requests out of that frame, after a crash at `crash_key` in it.
+  void return_backend_requests(PlayerIndex crash_key);
   // Encodes the abort frame in place of the next tick. Works after an error of `finish_frame`.
   void produce_abort_frame(Term term, MatchAbort abort);
   // These three describe the produced frame, until any runner of the worker steps again.
@@ -81,8 +78,9 @@ class MatchRunner {
 
  private:
   [[nodiscard]] bool can_simulate_state_frame() const;
-  void fill_frame(Frame& frame);
-  void refuse_crashing_joins(Frame& frame, const GameCrash& crash);
+  void fill_frame(Frame& frame, std::span<const GameCrash> crashes);
+  void refuse_crashing_joins(Frame& frame, std::span<const GameCrash> crashes);
+  void evict_crashing_player(Frame& frame, const GameCrash& crash) const;
   Status simulate_frame(const Frame& frame, ByteSpan frame_bytes);
   void record_state_work(const Frame& frame);
   void finish_tick();

@@ -9,9 +9,11 @@
 namespace tickwire {
 namespace {
 
-constexpr Duration kCommandTimeout = 2s;
-// A command with an id can follow a failover, so it gives up on a silent primary sooner.
-constexpr Duration kRepeatableCommandTimeout = 500ms;
+// After this long without the answer to a queued request, the voters are asked whether its primary
+// still leads. One that is safe to repeat can follow a failover, so it asks sooner.
+constexpr Duration kCommandCheckDelay = 2s;
+constexpr Duration kRepeatableCommandCheckDelay = 500ms;
+constexpr const char* kUnknownOutcomeText = "the request may or may not have been applied";
 // A request that is this old has outlasted a failover. It then asks the voters before each attempt,
 // accepts a status without progress, and has a longer timeout for a relay's or a quorum read's
 // second round trip.
@@ -237,7 +239,7 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
     Duration timeout = is_slow() ? 2 * std::max(kPeerCallTimeout, context_.options.failure_timeout)
                                  : kPeerCallTimeout;
     if (is_queued_for_tick(request)) {
-      timeout = is_repeatable(request) ? kRepeatableCommandTimeout : kCommandTimeout;
+      timeout = kRequestTimeout - operation_->get_elapsed_time();
     }
     const auto* const events = std::get_if<ReadEventsRequest>(&request);
     const Duration hold_time = events != nullptr ? events->wait_time : 0s;
@@ -267,9 +269,49 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
     if (!reply.is_ok() || reply->outcome != Outcome::kAnswered) {
       handle_unserved_call(reply);
     } else if (!operation_->is_complete()) {
-      operation_->set_timeout_cause("the request may or may not have been applied");
-      call_replica(record_.primary.worker, request_, bind_method(&Forwarding::handle_reply));
+      send_queued_request();
     }
+  }
+
+  // The request waits for its tick and for the disks. A repeat would only wait behind it, so there
+  // is none while the same primary leads.
+  void send_queued_request() {
+    operation_->set_timeout_cause(kUnknownOutcomeText);
+    queued_attempt_ = attempt_count_;
+    call_replica(
+        record_.primary.worker, request_,
+        [self = shared_from_this(), attempt = attempt_count_](Result<ServeResponse> reply) {
+          if (self->queued_attempt_ == attempt) {
+            self->queued_attempt_.reset();
+            self->handle_reply(std::move(reply));
+          }
+        });
+    context_.scheduler.run_after(
+        is_repeatable(request_) ? kRepeatableCommandCheckDelay : kCommandCheckDelay,
+        std::bind_front(bind_method(&Forwarding::check_queued_request), attempt_count_));
+  }
+
+  void check_queued_request(std::size_t attempt) {
+    if (queued_attempt_ != attempt || operation_->is_complete()) {
+      return;
+    }
+    resolve_match(context_, locator_, {query_.match_id, record_.incarnation},
+                  [this, self = shared_from_this(), attempt](const ResolvedMatch& match) {
+                    if (queued_attempt_ != attempt) {
+                      return;
+                    }
+                    if (match.state == State::kUnknown ||
+                        (match.state == State::kRunning &&
+                         match.record.primary.worker.id == record_.primary.worker.id)) {
+                      operation_->schedule_retry(
+                          kUnknownOutcomeText,
+                          std::bind_front(bind_method(&Forwarding::check_queued_request), attempt));
+                    } else {
+                      queued_attempt_.reset();
+                      handle_reply(Status(StatusCode::kUnavailable,
+                                          "the primary stopped leading before it answered"));
+                    }
+                  });
   }
 
   void handle_reply(Result<ServeResponse> reply) {
@@ -288,9 +330,8 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
     } else if (outcome == Outcome::kAnswered) {
       operation_->send_response(std::move(reply->response));
     } else if (outcome == Outcome::kUnknown && !is_repeatable(request_)) {
-      operation_->send_response(
-          {make_error(StatusCode::kUnavailable, "{}; the request may or may not have been applied",
-                      describe_unserved_call(reply))});
+      operation_->send_response({make_error(StatusCode::kUnavailable, "{}; {}",
+                                            describe_unserved_call(reply), kUnknownOutcomeText)});
     } else {
       handle_unserved_call(reply);
     }
@@ -336,6 +377,7 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
   MatchConfig record_;  // Its primary gets the current attempt.
   std::vector<Peer> reachable_voters_;
   std::size_t attempt_count_ = 0;
+  std::optional<std::size_t> queued_attempt_;  // The attempt whose request waits at the primary.
   EventPage partial_page_;
 };
 

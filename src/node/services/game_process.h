@@ -22,12 +22,14 @@ class GameProcess {
   // when there may be either.
   virtual std::optional<Result<ByteSpan>> poll_response(Duration max_wait) = 0;
   // The player whose join, input or command the game is handling, or was when its process ended.
+  // For a request of the backend, it is that request's make_crash_key.
   [[nodiscard]] virtual PlayerIndex get_executing_player() const = 0;
 
   // Leaves the game about a tenth of a busy core until it has answered.
   virtual void lower_priority() {}
   [[nodiscard]] virtual Duration read_cpu_time() const { return {}; }
-  // Returns the time for which the game has been runnable but not running.
+  // Returns the time for which the game has been runnable but not running: since `lower_priority`
+  // if the current request has had that call, and otherwise since its start.
   [[nodiscard]] virtual Duration read_cpu_wait() const { return {}; }
 };
 

@@ -35,19 +35,18 @@ std::optional<PlayerIndex> allocate_seat(const SeatTable& seats, Frame& frame, b
 }
 
 // True if the player `player_id` would take a seat that the seat table or `frame` keeps for
-// another, or if `frame` cancels its reservation.
+// another.
 bool violates_reservation(const SeatTable& seats, const Frame& frame,
                           const std::string& player_id) {
-  const auto own = std::ranges::find(frame.reservations, player_id, &SeatReservation::player_id);
-  if (own != frame.reservations.end()) {
-    return own->end_tick == 0;
-  }
-  if (seats.has_reservation(player_id, frame.tick)) {
+  if (seats.has_reservation(player_id, frame.tick) ||
+      std::ranges::count(frame.reservations, player_id, &SeatReservation::player_id) > 0) {
     return false;
   }
   std::set<std::string_view> new_ids;
   for (const SeatReservation& reservation : frame.reservations) {
-    new_ids.insert(reservation.player_id);
+    if (reservation.end_tick != 0) {
+      new_ids.insert(reservation.player_id);
+    }
   }
   for (const SeatChange& change : frame.seat_changes) {
     if (change.kind == Kind::kJoin && !seats.is_spectator(change.player)) {
@@ -252,6 +251,7 @@ void SessionTable::add_joins(Frame& frame) {
   for (auto& [request, is_rejoin, is_considered] : pending_joins_) {
     is_considered = true;
     if (is_token_revoked(context_.seats, request.claims) ||
+        std::ranges::count(frame.reservations, SeatReservation{request.claims.player_id, 0}) > 0 ||
         (!is_rejoin && !request.claims.is_spectator &&
          violates_reservation(context_.seats, frame, request.claims.player_id))) {
       continue;

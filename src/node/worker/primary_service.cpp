@@ -248,8 +248,9 @@ class RequestServer {
             respond(std::move(response));
           });
     } else if (std::holds_alternative<EndMatchRequest>(request)) {
-      runner->get_backend_queue().request_end();
-      respond(make_unanswered_response(&match, Outcome::kFinishing));
+      const Status status = runner->get_backend_queue().request_end();
+      respond(status.is_ok() ? make_unanswered_response(&match, Outcome::kFinishing)
+                             : ServeResponse{Outcome::kAnswered, {status}});
     } else {
       serve_query(request, match, respond);
     }

@@ -1,0 +1,22 @@
+// Names what a game was handling when it crashed, in the 16 bits of a PlayerIndex. The match's
+// record carries that to the next primary, which refuses the same request for kCrashWindow.
+#pragma once
+
+#include <string_view>
+
+#include "tickwire/types.h"
+
+namespace tickwire {
+
+enum class CrashSite : std::uint8_t {
+  kJoin,     // Game::handle_join. The name is the player id.
+  kInput,    // An input or a command of a seated player. The name is the player id.
+  kRequest,  // A request of the backend. The name is the command, or kEndRequestName.
+};
+
+inline constexpr std::string_view kEndRequestName = "$tickwire:end";
+
+// The key is neither a seat nor kNoPlayer, and the keys of two sites always differ.
+[[nodiscard]] PlayerIndex make_crash_key(CrashSite site, std::string_view name);
+
+}  // namespace tickwire
