@@ -55,6 +55,7 @@ struct SimulationSection {
   double clock_drift_ppm = 0;         // Of each server machine, at most.
   double store_request_rate = 7700;   // Per second. Requests above it queue.
   double store_delay_ms = 0;          // At most; half before a request commits, half after.
+  double store_round_trip_ms = 0;     // Charged for each round trip of a request.
   double store_timeout_percent = 0;   // Requests that time out, and may commit at once or later.
   double failure_timeout_ms = 100;    // WorkerOptions::failure_timeout.
   double extra_snapshot_cost_us = 0;  // Lets a few players overload a worker.

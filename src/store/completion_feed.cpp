@@ -15,21 +15,18 @@ constexpr std::size_t kMaxEntriesPerRequest = 100;
 // The due time, the match id and the ordinal.
 using PendingEntry = std::tuple<WallTime, std::string, std::size_t>;
 
-// Returns up to `limit` for each state. An entry that is due implausibly late was written by a
-// server with another clock.
-std::vector<PendingEntry> list_due_entries(SqlTransaction& transaction, WallTime now,
-                                           bool includes_acknowledged, std::size_t limit) {
-  std::vector<PendingEntry> entries;
+// The next flush adds up to `limit` for each state to `entries`. An entry that is due implausibly
+// late was written by a server with another clock.
+void enqueue_due_entry_query(SqlTransaction& transaction, WallTime now, bool includes_acknowledged,
+                             std::size_t limit, std::set<PendingEntry>& entries) {
   for (int state = kPending; state <= kPending + (includes_acknowledged ? kAcknowledged : 0);
        ++state) {
-    std::ranges::move(transaction.execute<WallTime, std::string, std::size_t>(
-                          R"(SELECT feed_index, match_id, ordinal FROM tickwire_completions
-         WHERE state = $1 AND feed_index NOT BETWEEN $2 + 1 AND $3 ORDER BY feed_index LIMIT $4)",
-                          state, now, now + 2 * kUploadGracePeriod, limit),
-                      std::back_inserter(entries));
+    transaction.enqueue_query<WallTime, std::string, std::size_t>(
+        R"(SELECT feed_index, match_id, ordinal FROM tickwire_completions
+           WHERE state = $1 AND feed_index NOT BETWEEN $2 + 1 AND $3 ORDER BY feed_index LIMIT $4)",
+        SqlTransaction::convert_parameters(state, now, now + 2 * kUploadGracePeriod, limit),
+        [&entries](auto... columns) { entries.emplace(std::move(columns)...); });
   }
-  std::ranges::sort(entries);
-  return entries;
 }
 
 FeedCursor read_end_cursor(SqlTransaction& transaction) {
@@ -43,18 +40,29 @@ FeedCursor read_end_cursor(SqlTransaction& transaction) {
   return {index, index, time};
 }
 
-// The lock lasts until the commit is replicated, so entries become visible in the order of their
-// indices. Only readers take it, so it delays no upload.
-void append_due_entries(SqlTransaction& transaction, WallTime now, bool includes_acknowledged) {
-  if (list_due_entries(transaction, now, includes_acknowledged, 1).empty()) {
-    return;
-  }
+// In this order, an entry that another node appends meanwhile is seen in one of its states.
+FeedHead select_feed_head(SqlTransaction& transaction, WallTime now, bool includes_acknowledged) {
+  std::set<PendingEntry> entries;
+  enqueue_due_entry_query(transaction, now, includes_acknowledged, 1, entries);
+  const FeedCursor end_cursor = read_end_cursor(transaction);
+  return {end_cursor, !entries.empty()};
+}
+
+// Returns the new end of the feed. The lock lasts until the commit is replicated, so entries become
+// visible in the order of their indices. Only readers take it, so it delays no upload.
+FeedCursor append_due_entries(SqlTransaction& transaction, WallTime now,
+                              bool includes_acknowledged) {
   transaction.enqueue("SELECT tickwire_lock('/completions')");
-  std::uint64_t last_index = read_end_cursor(transaction).index;
+  std::set<PendingEntry> entries;
+  enqueue_due_entry_query(transaction, now, includes_acknowledged, kMaxEntriesPerRequest, entries);
+  const FeedCursor end_cursor = read_end_cursor(transaction);
+  if (entries.empty()) {
+    return end_cursor;
+  }
+  std::uint64_t last_index = end_cursor.index;
   // All transactions change rows in the order of their ids, to avoid deadlocks.
   std::map<RowKey, std::uint64_t> indices;
-  for (const auto& [time, match_id, ordinal] :
-       list_due_entries(transaction, now, includes_acknowledged, kMaxEntriesPerRequest)) {
+  for (const auto& [time, match_id, ordinal] : entries) {
     indices[{match_id, ordinal}] = ++last_index;
   }
   for (const auto& [key, index] : indices) {
@@ -62,19 +70,8 @@ void append_due_entries(SqlTransaction& transaction, WallTime now, bool includes
                            WHERE match_id = $1 AND ordinal = $2 AND (state & $3) <> 0)",
                         key.first, key.second, kPending, index);
   }
-  if (!indices.empty()) {
-    transaction.enqueue("INSERT INTO tickwire_feed_heads VALUES ($1, $2)", last_index, now);
-  }
-}
-
-// A restored store gives the lost indices to other entries, at other times.
-bool is_cursor_valid(SqlTransaction& transaction, const FeedCursor& cursor) {
-  return cursor.index == 0 ||
-         !transaction
-              .execute(
-                  "SELECT 1 FROM tickwire_feed_heads WHERE feed_index = $1 AND append_time = $2",
-                  cursor.head_index, cursor.head_time)
-              .empty();
+  transaction.enqueue("INSERT INTO tickwire_feed_heads VALUES ($1, $2)", last_index, now);
+  return {last_index, last_index, now};
 }
 
 }  // namespace
@@ -115,17 +112,21 @@ void update_completion(SqlTransaction& transaction, const ClusterRow& cluster,
 
 FeedHead read_feed_head(SqlTransaction& transaction, const ClusterRow& cluster,
                         const StoreGetFeedHead& request) {
-  // In this order, an entry that another node appends meanwhile is seen in one of its states.
-  const bool has_due_entry =
-      !list_due_entries(transaction, cluster.now, request.includes_acknowledged, 1).empty();
-  return {read_end_cursor(transaction), has_due_entry};
+  return select_feed_head(transaction, cluster.now, request.includes_acknowledged);
 }
 
 StoredCompletions read_completions(SqlTransaction& transaction, const ClusterRow& cluster,
                                    const StoreReadCompletions& request) {
-  append_due_entries(transaction, cluster.now, request.includes_acknowledged);
-  StoredCompletions page{.next_cursor = read_end_cursor(transaction),
-                         .has_restarted = !is_cursor_valid(transaction, request.cursor)};
+  // A restored store gives the lost indices to other entries, at other times.
+  StoredCompletions page{.has_restarted = request.cursor.index != 0};
+  transaction.enqueue_query(
+      "SELECT 1 FROM tickwire_feed_heads WHERE feed_index = $1 AND append_time = $2",
+      SqlTransaction::convert_parameters(request.cursor.head_index, request.cursor.head_time),
+      [&page] { page.has_restarted = false; });
+  const FeedHead head = select_feed_head(transaction, cluster.now, request.includes_acknowledged);
+  page.next_cursor = head.has_due_entry ? append_due_entries(transaction, cluster.now,
+                                                             request.includes_acknowledged)
+                                        : head.end_cursor;
   const std::size_t limit = std::clamp<std::size_t>(request.limit, 1, kMaxEntriesPerRequest);
   // One statement, so that a concurrent acknowledgement cannot hide an entry from both halves.
   auto entries = transaction.execute<std::uint64_t, std::string, std::size_t>(

@@ -27,9 +27,7 @@ bool may_be_abandoned_attempt(const StoredMatch& match) {
          match.result_revision == 0 && !match.is_acknowledged;
 }
 
-void transfer_id_from_abandoned_attempt(SqlTransaction& transaction, const std::string& match_id) {
-  std::vector<MatchRow> rows =
-      select_match_rows(transaction, "WHERE match_id = $1 ORDER BY ordinal", match_id);
+void transfer_id_from_abandoned_attempt(SqlTransaction& transaction, std::vector<MatchRow>& rows) {
   const auto successor = std::ranges::find_if_not(rows, may_be_abandoned_attempt, &MatchRow::match);
   if (successor == rows.end() || successor == rows.begin() || !rows.front().match.owns_id) {
     return;
@@ -38,6 +36,7 @@ void transfer_id_from_abandoned_attempt(SqlTransaction& transaction, const std::
   change_ordinal(transaction, rows.front(), rows.back().ordinal + 1);
   change_ordinal(transaction, *successor, 0);
   update_search_keys(transaction, &previous_owner, &*successor);
+  std::ranges::sort(rows, {}, &MatchRow::ordinal);
 }
 
 }  // namespace tickwire

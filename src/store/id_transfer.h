@@ -9,8 +9,8 @@ namespace tickwire {
 // Outcome recovery then aborts that attempt at its first record, and no replica has a copy of it.
 [[nodiscard]] bool may_be_abandoned_attempt(const StoredMatch& match);
 
-// If such an attempt owns `match_id`, and another match has that id, makes that match the owner.
-// Requires the lock of `match_id`, and invalidates the ordinals of its rows.
-void transfer_id_from_abandoned_attempt(SqlTransaction& transaction, const std::string& match_id);
+// If such an attempt owns the locked id of `rows`, and another match has that id, makes that match
+// the owner. `rows` are all rows of the id, and stay in the order of their ordinals.
+void transfer_id_from_abandoned_attempt(SqlTransaction& transaction, std::vector<MatchRow>& rows);
 
 }  // namespace tickwire

@@ -28,23 +28,43 @@ PruneProgress prune_matches(SqlTransaction& transaction, WallTime watermark, std
   for (const auto& [match_id] : candidates) {
     match_ids.insert(match_id);
   }
-  for (const std::string& match_id : match_ids) {
-    transaction.enqueue("SELECT tickwire_lock($1)", match_id);
-  }
-  const std::map<RowKey, MatchRow> rows = select_rows_of_ids(transaction, match_ids);
+  const auto locked_ids = lock_match_ids(transaction, match_ids);
+  // A row may have changed before its lock.
+  std::set<std::string> expired_ids;
+  query_in_parts(
+      match_ids, [&](const std::string& condition, std::vector<SqlParameter> parameters) {
+        parameters.push_back(SqlTransaction::convert_parameters(watermark).front());
+        transaction.enqueue_query<std::string>(
+            fmt::format("SELECT match_id FROM tickwire_matches WHERE {} AND {}", condition,
+                        format_prune_condition(parameters.size())),
+            parameters, [&](std::string match_id) { expired_ids.insert(std::move(match_id)); });
+      });
+  transaction.flush();
   PruneProgress progress{.has_more = candidates.size() == limit};
-  query_in_parts(match_ids, [&](const std::string& condition,
-                                std::vector<SqlParameter> parameters) {
-    parameters.push_back(SqlTransaction::convert_parameters(watermark).front());
-    for (const auto& [match_id, ordinal] : transaction.execute_with<std::string, std::size_t>(
-             fmt::format("DELETE FROM tickwire_matches WHERE {} AND {} RETURNING match_id, ordinal",
-                         condition, format_prune_condition(parameters.size())),
-             parameters)) {
-      ++progress.match_count;
-      if (const auto row = rows.find({match_id, ordinal}); row != rows.end()) {
-        update_search_keys(transaction, &row->second, nullptr);
-      }
+  std::set<std::string> deleted_ids;
+  EventSequence max_event_count = kMaxDeletedEventsPerRequest;
+  for (const auto& [match_id, id] : locked_ids) {
+    if (!expired_ids.contains(match_id)) {
+      continue;
     }
+    bool has_pages = false;
+    for (const MatchRow& row : id->rows) {
+      std::vector<Upload>& uploads = id->uploads[row.match.record.incarnation];
+      delete_last_pages(transaction, row, uploads, max_event_count);
+      has_pages |= !uploads.empty();
+    }
+    if (has_pages) {
+      progress.has_more = true;
+      continue;
+    }
+    for (const MatchRow& row : id->rows) {
+      update_search_keys(transaction, &row, nullptr);
+    }
+    progress.match_count += id->rows.size();
+    deleted_ids.insert(match_id);
+  }
+  query_in_parts(deleted_ids, [&](const std::string& condition, const auto& parameters) {
+    transaction.enqueue_with("DELETE FROM tickwire_matches WHERE " + condition, parameters);
   });
   return progress;
 }

@@ -63,25 +63,69 @@ void refresh_live_time(SqlTransaction& transaction, const MatchReport& report, c
   }
 }
 
-std::map<RowKey, std::vector<Upload>> select_uploads(SqlTransaction& transaction,
-                                                     const std::set<std::string>& match_ids) {
-  std::map<RowKey, std::vector<Upload>> uploads;
+// The next flush calls `handle_row`.
+void enqueue_row_query(SqlTransaction& transaction, const std::string& free_seat_count,
+                       const std::string& clauses, std::span<const SqlParameter> parameters,
+                       const std::function<void(MatchRow)>& handle_row) {
+  transaction.enqueue_query<std::string, std::size_t, std::uint64_t, std::string, Bytes,
+                            std::uint64_t, bool, WallTime, unsigned, std::size_t>(
+      fmt::format("SELECT match_id, ordinal, revision, phase, record, result_revision, "
+                  "is_complete, acknowledgement_time, read_state, {} FROM tickwire_matches {}",
+                  free_seat_count, clauses),
+      parameters, [&transaction, handle_row](auto... columns) {
+        MatchRow row;
+        StoredMatch& match = row.match;
+        std::string phase;
+        Bytes record;
+        std::tie(match.match_id, row.ordinal, match.revision, phase, record, match.result_revision,
+                 row.is_complete, row.acknowledgement_time, match.read_state,
+                 match.free_seat_count) = std::tuple(std::move(columns)...);
+        match.owns_id = row.ordinal == 0;
+        match.is_unresolved = phase == to_string(MatchPhase::kUnresolved);
+        match.is_acknowledged = row.acknowledgement_time != WallTime();
+        if (!deserialize(record, match.record)) {
+          transaction.fail(make_error(StatusCode::kDataLoss,
+                                      R"(the store has a malformed record of match "{}")",
+                                      match.match_id));
+        }
+        handle_row(std::move(row));
+      });
+}
+
+// The next flush fills `uploads`.
+void enqueue_upload_query(SqlTransaction& transaction, const std::set<std::string>& match_ids,
+                          std::map<RowKey, std::vector<Upload>>& uploads) {
   query_in_parts(match_ids, [&](const std::string& condition, const auto& parameters) {
-    for (const auto& [match_id, ordinal, header, next_event, is_finished] :
-         transaction.execute_with<std::string, std::size_t, Bytes, EventSequence, bool>(
-             "SELECT match_id, ordinal, header, next_event, is_finished FROM tickwire_uploads "
-             "WHERE " +
-                 condition + " ORDER BY match_id, ordinal, upload_index",
-             parameters)) {
-      Upload upload{{}, next_event, is_finished};
-      if (!deserialize(header, upload.copy)) {
-        transaction.fail(make_error(StatusCode::kDataLoss,
-                                    R"(the store has a malformed upload of match "{}")", match_id));
-      }
-      uploads[{match_id, ordinal}].push_back(std::move(upload));
-    }
+    transaction.enqueue_query<std::string, std::size_t, Bytes, EventSequence, bool>(
+        "SELECT match_id, ordinal, header, next_event, is_finished FROM tickwire_uploads WHERE " +
+            condition + " ORDER BY match_id, ordinal, upload_index",
+        parameters,
+        [&](const std::string& match_id, std::size_t ordinal, const Bytes& header,
+            EventSequence next_event, bool is_finished) {
+          Upload upload{{}, next_event, is_finished};
+          if (!deserialize(header, upload.copy)) {
+            transaction.fail(make_error(StatusCode::kDataLoss,
+                                        R"(the store has a malformed upload of match "{}")",
+                                        match_id));
+          }
+          uploads[{match_id, ordinal}].push_back(std::move(upload));
+        });
   });
-  return uploads;
+}
+
+std::optional<MatchRow> find_row(const LockedId& id, std::optional<Incarnation> incarnation) {
+  const auto row = std::ranges::find_if(id.rows, [&](const MatchRow& candidate) {
+    return !incarnation || candidate.match.record.incarnation == *incarnation;
+  });
+  return row == id.rows.end() ? std::nullopt : std::optional(*row);
+}
+
+// All transactions change rows in the order of their ids, to avoid deadlocks.
+std::vector<std::size_t> sort_indices_by_id(std::size_t count, const auto& get_match_id) {
+  std::vector<std::size_t> indices(count);
+  std::iota(indices.begin(), indices.end(), 0);
+  std::ranges::stable_sort(indices, {}, get_match_id);
+  return indices;
 }
 
 // For the rows with ordinal 0. Any two nodes share a match, so waiting for a locked row would
@@ -146,30 +190,9 @@ std::vector<MatchRow> query_match_rows(SqlTransaction& transaction,
                                        const std::string& clauses,
                                        std::span<const SqlParameter> parameters) {
   std::vector<MatchRow> rows;
-  for (auto& columns :
-       transaction.execute_with<std::string, std::size_t, std::uint64_t, std::string, Bytes,
-                                std::uint64_t, bool, WallTime, unsigned, std::size_t>(
-           fmt::format(
-               "SELECT match_id, ordinal, revision, phase, record, result_revision, is_complete, "
-               "acknowledgement_time, read_state, {} FROM tickwire_matches {}",
-               free_seat_count, clauses),
-           parameters)) {
-    MatchRow& row = rows.emplace_back();
-    StoredMatch& match = row.match;
-    std::string phase;
-    Bytes record;
-    std::tie(match.match_id, row.ordinal, match.revision, phase, record, match.result_revision,
-             row.is_complete, row.acknowledgement_time, match.read_state, match.free_seat_count) =
-        std::move(columns);
-    match.owns_id = row.ordinal == 0;
-    match.is_unresolved = phase == to_string(MatchPhase::kUnresolved);
-    match.is_acknowledged = row.acknowledgement_time != WallTime();
-    if (!deserialize(record, match.record)) {
-      transaction.fail(make_error(StatusCode::kDataLoss,
-                                  R"(the store has a malformed record of match "{}")",
-                                  match.match_id));
-    }
-  }
+  enqueue_row_query(transaction, free_seat_count, clauses, parameters,
+                    [&](MatchRow row) { rows.push_back(std::move(row)); });
+  transaction.flush();
   return rows;
 }
 
@@ -178,12 +201,13 @@ std::map<RowKey, MatchRow> select_rows_of_ids(SqlTransaction& transaction,
                                               const std::string& free_seat_count) {
   std::map<RowKey, MatchRow> rows;
   query_in_parts(match_ids, [&](const std::string& condition, const auto& parameters) {
-    for (MatchRow& row :
-         query_match_rows(transaction, free_seat_count, "WHERE " + condition, parameters)) {
-      RowKey key{row.match.match_id, row.ordinal};
-      rows.emplace(std::move(key), std::move(row));
-    }
+    enqueue_row_query(transaction, free_seat_count, "WHERE " + condition, parameters,
+                      [&](MatchRow row) {
+                        RowKey key{row.match.match_id, row.ordinal};
+                        rows.emplace(std::move(key), std::move(row));
+                      });
   });
+  transaction.flush();
   return rows;
 }
 
@@ -199,7 +223,9 @@ std::map<RowKey, StoredResult> read_complete_results(SqlTransaction& transaction
       match_ids.insert(row.match.match_id);
     }
   }
-  std::map<RowKey, std::vector<Upload>> uploads = select_uploads(transaction, match_ids);
+  std::map<RowKey, std::vector<Upload>> uploads;
+  enqueue_upload_query(transaction, match_ids, uploads);
+  transaction.flush();
   std::map<RowKey, StoredResult> results;
   for (const auto& [key, row] : rows) {
     if (has_result(row)) {
@@ -212,54 +238,123 @@ std::map<RowKey, StoredResult> read_complete_results(SqlTransaction& transaction
   return results;
 }
 
+std::map<std::string, std::shared_ptr<LockedId>> lock_match_ids(
+    SqlTransaction& transaction, const std::set<std::string>& match_ids) {
+  std::map<std::string, std::shared_ptr<LockedId>> ids;
+  for (const std::string& match_id : match_ids) {
+    transaction.enqueue("SELECT tickwire_lock($1)", match_id);
+    ids[match_id] = std::make_shared<LockedId>();
+  }
+  std::map<RowKey, std::vector<Upload>> uploads;
+  enqueue_upload_query(transaction, match_ids, uploads);
+  std::set<RowKey> unread_results;
+  query_in_parts(match_ids, [&](const std::string& condition, const auto& parameters) {
+    transaction.enqueue_query<std::string, std::size_t>(
+        "SELECT match_id, ordinal FROM tickwire_unread_results WHERE " + condition, parameters,
+        [&](std::string match_id, std::size_t ordinal) {
+          unread_results.emplace(std::move(match_id), ordinal);
+        });
+  });
+  for (auto& [key, row] : select_rows_of_ids(transaction, match_ids)) {
+    if (const auto id = ids.find(key.first); id != ids.end()) {
+      const Incarnation incarnation = row.match.record.incarnation;
+      id->second->uploads[incarnation] = std::move(uploads[key]);
+      if (unread_results.contains(key)) {
+        id->second->unread_results.insert(incarnation);
+      }
+      id->second->rows.push_back(std::move(row));
+    }
+  }
+  return ids;
+}
+
 std::vector<MatchReceipt> apply_reports(SqlTransaction& transaction, const ClusterRow& cluster,
                                         std::span<const MatchReport> reports) {
-  // All transactions lock their ids in ascending order, to avoid deadlocks.
-  std::vector<std::size_t> indices(reports.size());
-  std::iota(indices.begin(), indices.end(), 0);
-  std::ranges::sort(indices, {}, [&](const std::size_t& index) {
-    return std::tie(reports[index].match_id, index);
-  });
   std::set<std::string> match_ids;
   for (const MatchReport& report : reports) {
     match_ids.insert(report.match_id);
   }
-  std::map<RowKey, MatchRow> rows = select_rows_of_ids(transaction, match_ids, kFreeSeatQuery);
+  const std::map<RowKey, MatchRow> rows =
+      select_rows_of_ids(transaction, match_ids, kFreeSeatQuery);
+  std::set<std::string> changed_ids;
+  for (const MatchReport& report : reports) {
+    if (find_unchanged_row(report, rows) == nullptr) {
+      changed_ids.insert(report.match_id);
+    }
+  }
+  const auto locked_ids = lock_match_ids(transaction, changed_ids);
   std::set<std::string> live_ids;
   std::vector<MatchReceipt> receipts(reports.size());
-  for (const std::size_t index : indices) {
+  for (const std::size_t index : sort_indices_by_id(reports.size(), [&](std::size_t index) {
+         return std::string_view(reports[index].match_id);
+       })) {
     const MatchReport& report = reports[index];
-    const MatchRow* const row = find_unchanged_row(report, rows);
-    if (row != nullptr && row->ordinal == 0 &&
-        report.free_seat_count.value_or(row->match.free_seat_count) == row->match.free_seat_count) {
-      if (report.activity == MatchActivity::kLive && !row->has_final_record()) {
-        live_ids.insert(report.match_id);
-      }
-      receipts[index] = make_receipt(*row, report.copies.size());
+    if (const auto id = locked_ids.find(report.match_id); id != locked_ids.end()) {
+      refresh_live_times(transaction, std::exchange(live_ids, {}), cluster.now);
+      receipts[index] =
+          LockedMatch(transaction, cluster, report.match_id, report.record.incarnation, id->second)
+              .apply_report(report);
       continue;
     }
-    refresh_live_times(transaction, std::exchange(live_ids, {}), cluster.now);
-    if (row != nullptr) {
-      refresh_live_time(transaction, report, *row, cluster.now);
-      receipts[index] = make_receipt(*row, report.copies.size());
-    } else {
-      receipts[index] =
-          LockedMatch(transaction, cluster, report.match_id, report.record.incarnation)
-              .apply_report(report);
+    const MatchRow& row = *find_unchanged_row(report, rows);
+    if (row.ordinal != 0 ||
+        report.free_seat_count.value_or(row.match.free_seat_count) != row.match.free_seat_count) {
+      refresh_live_times(transaction, std::exchange(live_ids, {}), cluster.now);
+      refresh_live_time(transaction, report, row, cluster.now);
+    } else if (report.activity == MatchActivity::kLive && !row.has_final_record()) {
+      live_ids.insert(report.match_id);
     }
-    // A further report of this id must see the change.
-    rows.erase(rows.lower_bound({report.match_id, 0}),
-               rows.upper_bound({report.match_id, SIZE_MAX}));
+    receipts[index] = make_receipt(row, report.copies.size());
   }
   refresh_live_times(transaction, live_ids, cluster.now);
   return receipts;
 }
 
-void delete_uploads(SqlTransaction& transaction, const std::string& match_id, std::size_t ordinal) {
-  transaction.enqueue("DELETE FROM tickwire_event_pages WHERE match_id = $1 AND ordinal = $2",
-                      match_id, ordinal);
-  transaction.enqueue("DELETE FROM tickwire_uploads WHERE match_id = $1 AND ordinal = $2", match_id,
-                      ordinal);
+std::vector<MatchReceipt> apply_uploads(SqlTransaction& transaction, const ClusterRow& cluster,
+                                        std::span<const StoreUploadCopy> uploads) {
+  std::set<std::string> match_ids;
+  for (const StoreUploadCopy& upload : uploads) {
+    match_ids.insert(upload.report.match_id);
+  }
+  const auto locked_ids = lock_match_ids(transaction, match_ids);
+  std::vector<MatchReceipt> receipts(uploads.size());
+  for (const std::size_t index : sort_indices_by_id(uploads.size(), [&](std::size_t index) {
+         return std::string_view(uploads[index].report.match_id);
+       })) {
+    const auto& [report, first_event, pages] = uploads[index];
+    receipts[index] = LockedMatch(transaction, cluster, report.match_id, report.record.incarnation,
+                                  locked_ids.at(report.match_id))
+                          .apply_report(report, first_event, pages);
+  }
+  return receipts;
+}
+
+void delete_last_pages(SqlTransaction& transaction, const MatchRow& row,
+                       std::vector<Upload>& uploads, EventSequence& max_event_count) {
+  while (!uploads.empty() && max_event_count > 0) {
+    Upload& upload = uploads.back();
+    const std::size_t index = uploads.size() - 1;
+    const EventSequence first_event = std::min(upload.copy.events.first, upload.next_event);
+    const EventSequence event_count = std::min(max_event_count, upload.next_event - first_event);
+    max_event_count -= event_count;
+    upload.next_event -= event_count;
+    transaction.enqueue(R"(DELETE FROM tickwire_event_pages
+                           WHERE match_id = $1 AND ordinal = $2 AND upload_index = $3
+                             AND end_event > $4)",
+                        row.match.match_id, row.ordinal, index, upload.next_event);
+    if (upload.next_event == first_event) {
+      transaction.enqueue(
+          "DELETE FROM tickwire_uploads WHERE match_id = $1 AND ordinal = $2 AND upload_index = $3",
+          row.match.match_id, row.ordinal, index);
+      uploads.pop_back();
+    } else {
+      transaction.enqueue(R"(UPDATE tickwire_uploads SET next_event = coalesce((
+                               SELECT max(end_event) FROM tickwire_event_pages
+                               WHERE match_id = $1 AND ordinal = $2 AND upload_index = $3), $4)
+                             WHERE match_id = $1 AND ordinal = $2 AND upload_index = $3)",
+                          row.match.match_id, row.ordinal, index, first_event);
+    }
+  }
 }
 
 void delete_live_time(SqlTransaction& transaction, const std::string& match_id,
@@ -270,21 +365,18 @@ void delete_live_time(SqlTransaction& transaction, const std::string& match_id,
 }
 
 LockedMatch::LockedMatch(SqlTransaction& transaction, const ClusterRow& cluster,
-                         const std::string& match_id, std::optional<Incarnation> incarnation)
-    : transaction_(transaction), cluster_(cluster) {
-  transaction_.enqueue("SELECT tickwire_lock($1)", match_id);
-  row_.match.match_id = match_id;
-  for (MatchRow& row :
-       select_match_rows(transaction_, "WHERE match_id = $1 ORDER BY ordinal", match_id)) {
-    if (!incarnation || row.match.record.incarnation == *incarnation) {
-      saved_row_ = row_ = std::move(row);
-      break;
-    }
-    row_.ordinal = row.ordinal + 1;
-    row_.match.owns_id = false;
-  }
-  if (saved_row_) {
-    uploads_ = std::move(select_uploads(transaction_, {match_id})[{match_id, row_.ordinal}]);
+                         const std::string& match_id, std::optional<Incarnation> incarnation,
+                         std::shared_ptr<LockedId> id)
+    : transaction_(transaction),
+      cluster_(cluster),
+      id_(std::move(id)),
+      saved_row_(find_row(*id_, incarnation)),
+      row_(saved_row_.value_or(MatchRow())),
+      uploads_(id_->uploads[incarnation.value_or(row_.match.record.incarnation)]) {
+  if (!saved_row_) {
+    row_.match.match_id = match_id;
+    row_.match.owns_id = id_->rows.empty();
+    row_.ordinal = id_->rows.empty() ? 0 : id_->rows.back().ordinal + 1;
   }
 }
 
@@ -295,7 +387,8 @@ MatchLookup LockedMatch::get_lookup() const {
   match.is_unresolved &= !cluster_.is_recovering;
   return {has_row() ? std::optional(std::move(match)) : std::nullopt,
           has_result ? merge_uploads(uploads_, row_.match.record).result : StoredResult{},
-          cluster_.is_recovering, cluster_.prune_watermark};
+          cluster_.is_recovering, cluster_.prune_watermark,
+          row_.match.is_acknowledged && row_.is_complete && !uploads_.empty()};
 }
 
 std::vector<StoredEvent> LockedMatch::read_events(const StoreReadEvents& request) {
@@ -405,7 +498,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
     refresh_live_time(transaction_, report, row_, cluster_.now);
   }
   if (is_changed && (!match.owns_id || may_be_abandoned_attempt(match))) {
-    transfer_id_from_abandoned_attempt(transaction_, match.match_id);
+    transfer_id_from_abandoned_attempt(transaction_, id_->rows);
   }
   MatchReceipt receipt = make_receipt(row_, next_events.size());
   if (!row_.is_complete) {
@@ -415,11 +508,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
 }
 
 bool LockedMatch::was_read_while_incomplete() const {
-  return row_.match.read_state != 0 &&
-         transaction_
-             .execute("SELECT 1 FROM tickwire_unread_results WHERE match_id = $1 AND ordinal = $2",
-                      row_.match.match_id, row_.ordinal)
-             .empty();
+  return row_.match.read_state != 0 && !id_->unread_results.contains(row_.match.record.incarnation);
 }
 
 bool LockedMatch::start_tracking_reads(const StoredResult& result) {
@@ -431,6 +520,7 @@ bool LockedMatch::start_tracking_reads(const StoredResult& result) {
     return false;
   }
   match.read_state = kTracksReads;
+  id_->unread_results.insert(match.record.incarnation);
   transaction_.enqueue("INSERT INTO tickwire_unread_results VALUES ($1, $2)", match.match_id,
                        row_.ordinal);
   return true;
@@ -440,6 +530,7 @@ void LockedMatch::record_read(const StoreRecordRead& request) {
   StoredMatch& match = row_.match;
   transaction_.enqueue("DELETE FROM tickwire_unread_results WHERE match_id = $1 AND ordinal = $2",
                        match.match_id, row_.ordinal);
+  id_->unread_results.erase(match.record.incarnation);
   const unsigned read_state = request.result_revision == match.result_revision
                                   ? kTracksReads | (match.read_state & ~request.read_parts)
                                   : kTracksReads | kUnreadParts;
@@ -548,10 +639,19 @@ void LockedMatch::save_row() {
   const MatchRow* const previous = saved_row_ ? &*saved_row_ : nullptr;
   update_search_keys(transaction_, previous, &row_);
   update_completion(transaction_, cluster_, previous, row_);
+  if (saved_row_) {
+    *std::ranges::find(id_->rows, row_.ordinal, &MatchRow::ordinal) = row_;
+  } else {
+    id_->rows.push_back(row_);
+  }
   saved_row_ = row_;
-  if (match.is_acknowledged && row_.is_complete && !uploads_.empty()) {
-    delete_uploads(transaction_, match.match_id, row_.ordinal);
-    uploads_.clear();
+  delete_obsolete_pages();
+}
+
+void LockedMatch::delete_obsolete_pages() {
+  if (row_.match.is_acknowledged && row_.is_complete) {
+    EventSequence max_event_count = kMaxDeletedEventsPerRequest;
+    delete_last_pages(transaction_, row_, uploads_, max_event_count);
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 
 #include "store/store.h"
@@ -41,7 +42,7 @@ std::vector<MatchRow> select_match_rows(SqlTransaction& transaction, const std::
 // A match id and an ordinal.
 using RowKey = std::pair<std::string, std::size_t>;
 
-// These two take one round trip for up to kMaxReportsPerRequest ids, and no lock.
+// These two take one round trip, and no lock.
 // Returns the rows of all incarnations of `match_ids`.
 std::map<RowKey, MatchRow> select_rows_of_ids(SqlTransaction& transaction,
                                               const std::set<std::string>& match_ids,
@@ -56,12 +57,29 @@ struct Upload {
   bool is_finished = false;      // It has all pages, or needs no further one.
 };
 
-// Locks a match id for the rest of the transaction, and reads and changes one of its incarnations.
+// What the store has of one match id.
+struct LockedId {
+  std::vector<MatchRow> rows;  // In the order of their ordinals.
+  std::map<Incarnation, std::vector<Upload>> uploads;
+  std::set<Incarnation> unread_results;  // Those in tickwire_unread_results.
+};
+
+// Locks `match_ids` for the rest of the transaction, and reads them in the same round trip. All
+// transactions lock their ids in ascending order and before any row, to avoid deadlocks.
+std::map<std::string, std::shared_ptr<LockedId>> lock_match_ids(
+    SqlTransaction& transaction, const std::set<std::string>& match_ids);
+
+// Reads and changes one incarnation of a locked id. Only `read_events` takes a round trip.
 class LockedMatch {
  public:
-  // The default `incarnation` is the one that owns the id.
+  // The default `incarnation` is the one that owns the id. Keeps `id` up to date.
   LockedMatch(SqlTransaction& transaction, const ClusterRow& cluster, const std::string& match_id,
-              std::optional<Incarnation> incarnation);
+              std::optional<Incarnation> incarnation, std::shared_ptr<LockedId> id);
+  // Locks `match_id` first.
+  LockedMatch(SqlTransaction& transaction, const ClusterRow& cluster, const std::string& match_id,
+              std::optional<Incarnation> incarnation)
+      : LockedMatch(transaction, cluster, match_id, incarnation,
+                    lock_match_ids(transaction, {match_id}).at(match_id)) {}
 
   [[nodiscard]] bool has_row() const { return saved_row_.has_value(); }
   [[nodiscard]] const StoredMatch& get_match() const { return row_.match; }
@@ -73,6 +91,8 @@ class LockedMatch {
                             std::span<const UploadPage> pages = {});
   void record_read(const StoreRecordRead& request);
   Status acknowledge_result(const StoreAcknowledge& request);
+  // See StoreDeletePages.
+  void delete_obsolete_pages();
 
  private:
   [[nodiscard]] bool needs_pages(const Upload& upload) const;
@@ -86,9 +106,10 @@ class LockedMatch {
 
   SqlTransaction& transaction_;
   const ClusterRow& cluster_;
-  MatchRow row_;
+  std::shared_ptr<LockedId> id_;
   std::optional<MatchRow> saved_row_;
-  std::vector<Upload> uploads_;
+  MatchRow row_;
+  std::vector<Upload>& uploads_;  // In `id_`.
 };
 
 // Returns one receipt for each of `reports`. Most reports change at most the time at which their
@@ -96,7 +117,13 @@ class LockedMatch {
 std::vector<MatchReceipt> apply_reports(SqlTransaction& transaction, const ClusterRow& cluster,
                                         std::span<const MatchReport> reports);
 
-void delete_uploads(SqlTransaction& transaction, const std::string& match_id, std::size_t ordinal);
+std::vector<MatchReceipt> apply_uploads(SqlTransaction& transaction, const ClusterRow& cluster,
+                                        std::span<const StoreUploadCopy> uploads);
+
+// Deletes the last pages of `uploads`, which belong to `row`, until `max_event_count` events are
+// gone. Subtracts those from it, and removes the empty uploads from the end of `uploads`.
+void delete_last_pages(SqlTransaction& transaction, const MatchRow& row,
+                       std::vector<Upload>& uploads, EventSequence& max_event_count);
 void delete_live_time(SqlTransaction& transaction, const std::string& match_id,
                       std::size_t ordinal);
 

@@ -13,7 +13,7 @@ namespace {
 
 // Bounds the time of a page whose conditions each select many matches, but few together.
 constexpr std::size_t kMaxCandidateCount = 2500;
-constexpr std::string_view kMaxMatchId = "\xf4\x8f\xbf\xbf";  // The last character of UTF-8.
+constexpr std::string_view kMaxMatchId = "\x7f";  // Above every id, and valid in every encoding.
 
 std::set<std::string> list_search_keys(const MatchFilter& filter) {
   std::set<std::string> keys;
@@ -67,14 +67,16 @@ std::vector<std::tuple<std::string>> intersect_sets(SqlTransaction& transaction,
                                                     const std::string& after_match_id,
                                                     std::size_t limit, std::string& scan_end) {
   for (IdSet& set : sets) {
-    const auto ids = transaction.execute_with<std::string>(
+    set.last_candidate = std::string(kMaxMatchId);
+    transaction.enqueue_query<std::string>(
         fmt::format("SELECT match_id {} AND match_id > $2 ORDER BY match_id LIMIT 1 OFFSET $3",
                     set.format_source(1)),
         std::array<SqlParameter, 3>{
             set.value, after_match_id,
-            static_cast<std::int64_t>(std::max(kMaxCandidateCount, limit) - 1)});
-    set.last_candidate = ids.empty() ? kMaxMatchId : std::get<0>(ids.front());
+            static_cast<std::int64_t>(std::max(kMaxCandidateCount, limit) - 1)},
+        [&set](std::string match_id) { set.last_candidate = std::move(match_id); });
   }
+  transaction.flush();
   std::ranges::stable_sort(sets, std::greater(), &IdSet::last_candidate);
   scan_end = sets.front().last_candidate;
   std::vector<SqlParameter> parameters{after_match_id, scan_end, static_cast<std::int64_t>(limit)};
@@ -164,6 +166,8 @@ StoredMatches search_matches(SqlTransaction& transaction, const StoreListMatches
   page.last_match_id = page.has_more ? scan_end : "";
   // A row may have changed since the scan.
   for (MatchRow& row : rows) {
+    // The last reported count becomes valid again if the match resumes.
+    row.match.free_seat_count = row.match.is_unresolved ? 0 : row.match.free_seat_count;
     if (row.match.free_seat_count >= filter.min_free_seats &&
         std::ranges::includes(list_search_keys(&row), keys)) {
       page.matches.push_back(std::move(row.match));

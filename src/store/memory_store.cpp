@@ -9,22 +9,29 @@ namespace {
 
 constexpr const char* kClusterName = "tickwire";
 
-class FullDatabase final : public SqlConnection {
+// Counts the round trips that PostgreSQL would take, and refuses writes if `is_full`.
+class ObservedConnection final : public SqlConnection {
  public:
-  explicit FullDatabase(SqlConnection& connection) : connection_(connection) {}
+  ObservedConnection(SqlConnection& connection, bool is_full, std::size_t& round_trip_count)
+      : connection_(connection), is_full_(is_full), round_trip_count_(round_trip_count) {}
 
   [[nodiscard]] SqlDialect get_dialect() const override { return connection_.get_dialect(); }
   Status begin_transaction() override { return connection_.begin_transaction(); }
-  Result<SqlResult> execute(const std::string& sql,
-                            std::span<const SqlParameter> parameters) override {
-    if (sql.starts_with("INSERT") || sql.starts_with("UPDATE")) {
-      return Status(StatusCode::kUnavailable, "the store's database or disk is full");
+  Status enqueue(const std::string& sql, std::span<const SqlParameter> parameters) override {
+    if (is_full_ && (sql.starts_with("INSERT") || sql.starts_with("UPDATE"))) {
+      return {StatusCode::kUnavailable, "the store's database or disk is full"};
     }
-    return connection_.execute(sql, parameters);
+    return connection_.enqueue(sql, parameters);
+  }
+  Result<std::vector<SqlResult>> flush() override {
+    ++round_trip_count_;
+    return connection_.flush();
   }
 
  private:
   SqlConnection& connection_;
+  bool is_full_;
+  std::size_t& round_trip_count_;
 };
 
 }  // namespace
@@ -39,10 +46,10 @@ MemoryStore::MemoryStore(std::function<WallTime()> get_time, StoreId store_id)
 MemoryStore::~MemoryStore() = default;
 
 Result<StoreResponse> MemoryStore::execute(const StoreRequest& request, StoreId& store_id) {
-  FullDatabase full_database(*connection_);
+  round_trip_count_ = 0;
+  ObservedConnection connection(*connection_, is_full_, round_trip_count_);
   StoreIdentity identity{kClusterName, store_id};
-  Result<StoreResponse> response = execute_sql_request(
-      is_full_ ? static_cast<SqlConnection&>(full_database) : *connection_, identity, request);
+  Result<StoreResponse> response = execute_sql_request(connection, identity, request);
   store_id = identity.store_id;
   return response;
 }
@@ -58,6 +65,11 @@ void MemoryStore::delete_match(const std::string& match_id) {
   transaction.enqueue("DELETE FROM tickwire_matches WHERE match_id = $1", match_id);
   const Status status = transaction.commit();
   check(status.is_ok(), status.get_message());
+}
+
+std::size_t MemoryStore::count_event_pages() {
+  SqlTransaction transaction(*connection_);
+  return transaction.execute("SELECT 1 FROM tickwire_event_pages").size();
 }
 
 void MemoryStore::set_full(bool is_full) { is_full_ = is_full; }

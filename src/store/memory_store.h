@@ -29,6 +29,10 @@ class MemoryStore {
     return get_typed_response<Request>(execute(StoreRequest(std::move(request))));
   }
 
+  // Of the last request, had it run on PostgreSQL.
+  [[nodiscard]] std::size_t get_round_trip_count() const { return round_trip_count_; }
+  [[nodiscard]] std::size_t count_event_pages();
+
   [[nodiscard]] Bytes create_backup() const;
   void restore_backup(const Bytes& backup);
   // Replaces the database with an initialized, empty one.
@@ -41,6 +45,7 @@ class MemoryStore {
  private:
   std::unique_ptr<SqliteConnection> connection_;
   Bytes empty_backup_;
+  std::size_t round_trip_count_ = 0;
   bool is_full_ = false;
 };
 

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/error.h"
 #include "tickwire/status.h"
 #include "tickwire/types.h"
 
@@ -33,14 +34,22 @@ class SqlConnection {
   [[nodiscard]] virtual SqlDialect get_dialect() const = 0;
   // True after an error that requires a new connection.
   [[nodiscard]] virtual bool is_broken() const { return false; }
+  // For a server that is not the store. Afterwards the connection may be broken.
+  virtual void reject_server(const Status& /*cause*/) {}
   virtual Status begin_transaction() = 0;
-  // `sql` is one statement, whose parameters are $1, $2 and so on.
-  virtual Result<SqlResult> execute(const std::string& sql,
-                                    std::span<const SqlParameter> parameters) = 0;
-  // The same without a result. The statement, and its error, may wait for the next `execute`, which
-  // saves a round trip. After an error, the later statements have not run.
-  virtual Status enqueue(const std::string& sql, std::span<const SqlParameter> parameters) {
-    return execute(sql, parameters).get_status();
+  // `sql` is one statement, whose parameters are $1, $2 and so on. The statement, and its error,
+  // may wait for the next `flush`. After an error, the later statements have no effect.
+  virtual Status enqueue(const std::string& sql, std::span<const SqlParameter> parameters) = 0;
+  virtual Status enqueue_commit() { return enqueue("COMMIT", {}); }
+  // Takes one round trip. Returns the result of each statement that was enqueued since the previous
+  // call, or the first error.
+  virtual Result<std::vector<SqlResult>> flush() = 0;
+
+  Result<SqlResult> execute(const std::string& sql, std::span<const SqlParameter> parameters) {
+    TICKWIRE_RETURN_IF_ERROR(enqueue(sql, parameters));
+    Result<std::vector<SqlResult>> results = flush();
+    TICKWIRE_RETURN_IF_ERROR(results);
+    return std::move(results->back());
   }
 };
 

@@ -35,12 +35,12 @@ Status validate_report(const MatchReport& report) {
   return {};
 }
 
-Status validate_upload(const StoreUploadCopy& request) {
+// Adds the size of the pages to `byte_count`.
+Status validate_upload(const StoreUploadCopy& request, std::size_t& byte_count) {
   if (request.report.copies.size() != 1 || request.first_event == 0) {
     return {StatusCode::kInvalidArgument, "an upload requires one copy and a first_event above 0"};
   }
   EventLog events(request.first_event);
-  std::size_t byte_count = 0;
   for (const UploadPage& page : request.pages) {
     byte_count += page.events.size();
     if (byte_count > kMaxUploadBytes) {
@@ -140,10 +140,21 @@ class RequestHandler {
   }
 
   Response operator()(const StoreUploadCopy& request) {
-    TICKWIRE_RETURN_IF_ERROR(validate_upload(request));
-    const MatchReport& report = request.report;
-    LockedMatch match(transaction_, cluster_, report.match_id, report.record.incarnation);
-    return {match.apply_report(report, request.first_event, request.pages)};
+    std::size_t byte_count = 0;
+    TICKWIRE_RETURN_IF_ERROR(validate_upload(request, byte_count));
+    return {apply_uploads(transaction_, cluster_, {&request, 1}).front()};
+  }
+
+  Response operator()(const StoreUploadCopies& request) {
+    if (request.uploads.size() > kMaxReportsPerRequest) {
+      return make_error(StatusCode::kInvalidArgument, "{} uploads exceed the limit of {}",
+                        request.uploads.size(), kMaxReportsPerRequest);
+    }
+    std::size_t byte_count = 0;
+    for (const StoreUploadCopy& upload : request.uploads) {
+      TICKWIRE_RETURN_IF_ERROR(validate_upload(upload, byte_count));
+    }
+    return {apply_uploads(transaction_, cluster_, request.uploads)};
   }
 
   Response operator()(const StoreFinishReconciliation& request) {
@@ -235,6 +246,12 @@ class RequestHandler {
     return {match.get_lookup()};
   }
 
+  Response operator()(const StoreDeletePages& request) {
+    LockedMatch match(transaction_, cluster_, request.match_id, request.incarnation);
+    match.delete_obsolete_pages();
+    return {match.get_lookup()};
+  }
+
   Response operator()(const StorePrune& request) {
     const WallTime watermark = cluster_.now - request.min_age;
     const std::size_t limit = std::clamp<std::size_t>(request.limit, 1, kMaxListedMatches);
@@ -282,7 +299,10 @@ Result<StoreResponse> execute_sql_request(SqlConnection& connection, StoreIdenti
                                           const StoreRequest& request) {
   SqlTransaction transaction(connection);
   const ClusterRow cluster = read_cluster_row(transaction, identity);
-  TICKWIRE_RETURN_IF_ERROR(transaction.get_status());
+  if (!transaction.get_status().is_ok()) {
+    connection.reject_server(transaction.get_status());
+    return transaction.get_status();
+  }
   identity.store_id = cluster.store_id;
   Result<StoreResponse> response = std::visit(RequestHandler(transaction, cluster), request);
   // kFailedPrecondition describes a row, so it needs a confirmation too.

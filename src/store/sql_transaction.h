@@ -1,8 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <chrono>
+#include <functional>
 #include <tuple>
+#include <utility>
 
 #include "store/sql_connection.h"
 
@@ -32,6 +35,43 @@ class SqlTransaction {
   void enqueue_with(const std::string& sql, std::span<const SqlParameter> values) {
     if (status_.is_ok()) {
       status_ = connection_.enqueue(sql, values);
+      row_handlers_.emplace_back();
+    }
+  }
+
+  // The next `flush` calls `handle_row` with the columns of each row, so several queries share one
+  // round trip. `handle_row` must not run a statement.
+  template <class... Columns>
+  void enqueue_query(const std::string& sql, std::span<const SqlParameter> values,
+                     auto handle_row) {
+    enqueue_with(sql, values);
+    if (!status_.is_ok()) {
+      return;
+    }
+    row_handlers_.back() = [this, handle_row](SqlRow& row) {
+      if (sizeof...(Columns) > 0 && row.size() != sizeof...(Columns)) {
+        fail(make_error(StatusCode::kUnavailable, "the store returned {} columns instead of {}",
+                        row.size(), sizeof...(Columns)));
+        return;
+      }
+      [&]<std::size_t... Index>(std::index_sequence<Index...>) {
+        handle_row(read_column<Columns>(row[Index])...);
+      }(std::index_sequence_for<Columns...>{});
+    };
+  }
+
+  // Takes one round trip if a statement is enqueued.
+  void flush() {
+    const std::vector<RowHandler> handlers = std::exchange(row_handlers_, {});
+    if (!status_.is_ok() || handlers.empty()) {
+      return;
+    }
+    Result<std::vector<SqlResult>> results = connection_.flush();
+    status_ = results.get_status();
+    for (std::size_t index = 0; index < handlers.size() && status_.is_ok(); ++index) {
+      if (handlers[index]) {
+        std::ranges::for_each((*results)[index].rows, handlers[index]);
+      }
     }
   }
 
@@ -45,19 +85,9 @@ class SqlTransaction {
   std::vector<std::tuple<Columns...>> execute_with(const std::string& sql,
                                                    std::span<const SqlParameter> values) {
     std::vector<std::tuple<Columns...>> rows;
-    if (!status_.is_ok()) {
-      return rows;
-    }
-    Result<SqlResult> result = connection_.execute(sql, values);
-    if (!result.is_ok()) {
-      fail(result.get_status());
-      return rows;
-    }
-    for (SqlRow& row : result->rows) {
-      [&]<std::size_t... Index>(std::index_sequence<Index...>) {
-        rows.emplace_back(read_column<Columns>(row.at(Index))...);
-      }(std::index_sequence_for<Columns...>{});
-    }
+    enqueue_query<Columns...>(
+        sql, values, [&](Columns... columns) { rows.emplace_back(std::move(columns)...); });
+    flush();
     return rows;
   }
 
@@ -80,12 +110,18 @@ class SqlTransaction {
   // The log is replicated in order, so one replicated write confirms all that was read before it.
   Status commit() {
     enqueue("SELECT tickwire_confirm()");
-    execute("COMMIT");
+    if (status_.is_ok()) {
+      status_ = connection_.enqueue_commit();
+      row_handlers_.emplace_back();
+    }
+    flush();
     is_committed_ = status_.is_ok();
     return status_;
   }
 
  private:
+  using RowHandler = std::function<void(SqlRow&)>;
+
   template <class Value>
   static SqlParameter to_parameter(const Value& value) {
     if constexpr (std::is_same_v<Value, WallTime>) {
@@ -120,6 +156,7 @@ class SqlTransaction {
 
   SqlConnection& connection_;
   Status status_;
+  std::vector<RowHandler> row_handlers_;  // One for each enqueued statement. It may be empty.
   bool is_committed_ = false;
 };
 

@@ -99,8 +99,7 @@ void SqliteConnection::define_functions() {
 
 Status SqliteConnection::begin_transaction() { return execute("BEGIN IMMEDIATE", {}).get_status(); }
 
-Result<SqlResult> SqliteConnection::execute(const std::string& sql,
-                                            std::span<const SqlParameter> parameters) {
+Status SqliteConnection::enqueue(const std::string& sql, std::span<const SqlParameter> parameters) {
   auto& cached_statement = statements_[sql];
   sqlite3_stmt* statement = cached_statement.get();
   if (statement == nullptr) {
@@ -126,8 +125,8 @@ Result<SqlResult> SqliteConnection::execute(const std::string& sql,
   const Status status = code == SQLITE_DONE ? Status() : get_last_error();
   sqlite3_reset(statement);
   sqlite3_clear_bindings(statement);
-  TICKWIRE_RETURN_IF_ERROR(status);
-  return result;
+  results_.push_back(std::move(result));
+  return status;
 }
 
 Bytes SqliteConnection::serialize_database() const {
@@ -152,8 +151,11 @@ void SqliteConnection::deserialize_database(const Bytes& image) {
 }
 
 Status SqliteConnection::get_last_error() const {
-  return make_error(StatusCode::kUnavailable, "the store sqlite:{}: {}", path_,
-                    sqlite3_errmsg(database_.get()));
+  const int code = sqlite3_errcode(database_.get());
+  const bool concerns_row =
+      code == SQLITE_CONSTRAINT || code == SQLITE_CORRUPT || code == SQLITE_TOOBIG;
+  return make_error(concerns_row ? StatusCode::kDataLoss : StatusCode::kUnavailable,
+                    "the store sqlite:{}: {}", path_, sqlite3_errmsg(database_.get()));
 }
 
 }  // namespace tickwire

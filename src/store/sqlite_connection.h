@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <unordered_map>
+#include <utility>
 
 #include "store/sql_connection.h"
 
@@ -20,8 +21,9 @@ class SqliteConnection final : public SqlConnection {
 
   [[nodiscard]] SqlDialect get_dialect() const override { return SqlDialect::kSqlite; }
   Status begin_transaction() override;
-  Result<SqlResult> execute(const std::string& sql,
-                            std::span<const SqlParameter> parameters) override;
+  // Runs the statement at once.
+  Status enqueue(const std::string& sql, std::span<const SqlParameter> parameters) override;
+  Result<std::vector<SqlResult>> flush() override { return std::exchange(results_, {}); }
 
   // For a database in memory.
   [[nodiscard]] Bytes serialize_database() const;
@@ -42,6 +44,7 @@ class SqliteConnection final : public SqlConnection {
   std::function<WallTime()> get_time_;
   std::unique_ptr<sqlite3, Deleter> database_;
   std::unordered_map<std::string, std::unique_ptr<sqlite3_stmt, Deleter>> statements_;
+  std::vector<SqlResult> results_;
 };
 
 }  // namespace tickwire

@@ -3,7 +3,8 @@
 //
 // Each request is one idempotent transaction. Every response is confirmed: it follows a
 // synchronously replicated write, so neither an unreplicated commit nor a deposed primary produces
-// one. After kUnavailable, which includes a full database, a request may still take effect.
+// one. After kUnavailable, which includes a full database, a request may still take effect. The
+// number of a request's round trips does not depend on the number of its matches.
 #pragma once
 
 #include <optional>
@@ -21,6 +22,12 @@ namespace tickwire {
 // Larger requests get kInvalidArgument.
 inline constexpr std::size_t kMaxReportsPerRequest = 128;
 inline constexpr std::size_t kMaxUploadBytes = std::size_t{1} << 20;  // Of one request's pages.
+// One request deletes the pages of about this many events of a result, which is at most 16 MiB.
+inline constexpr EventSequence kMaxDeletedEventsPerRequest = 32768;
+
+// Only the client of the store lets a request time out, at one of these limits.
+inline constexpr Duration kStoreSilenceTimeout = 2s;    // Without a byte on its connection.
+inline constexpr Duration kMaxStoreQueueTime = 1500ms;  // Without a free connection.
 
 // Nodes.
 
@@ -151,6 +158,12 @@ struct StoreUploadCopy {
   std::vector<UploadPage> pages;
 };
 
+// Up to kMaxReportsPerRequest uploads in one transaction. Returns one receipt for each.
+struct StoreUploadCopies {
+  using Response = std::vector<MatchReceipt>;
+  std::vector<StoreUploadCopy> uploads;
+};
+
 // Says that the store has confirmed all of the node's matches and files, in a pass that started
 // `duration` ago. `tickwire store status` shows it to an operator who has restored the store.
 struct StoreFinishReconciliation {
@@ -164,7 +177,8 @@ struct MatchLookup {
   StoredResult result;  // Has its defaults if the match is absent or acknowledged.
   // An absence proves nothing in recovery mode.
   bool is_recovering = false;
-  WallTime prune_watermark;  // Acknowledged matches that are older may have no row.
+  WallTime prune_watermark;         // Acknowledged matches that are older may have no row.
+  bool has_obsolete_pages = false;  // See StoreDeletePages.
 };
 
 // Here and below, the default `incarnation` is the one that owns the id.
@@ -241,6 +255,14 @@ struct StoreAcknowledge {
   std::optional<Incarnation> incarnation{};
   std::optional<std::uint64_t> result_revision{};
   bool is_unresolved = false;
+};
+
+// An acknowledgement deletes only the first part of a large result. This deletes the next part, if
+// the result is complete and acknowledged. StorePrune deletes what remains.
+struct StoreDeletePages {
+  using Response = MatchLookup;
+  std::string match_id;
+  Incarnation incarnation = 0;
 };
 
 // The completion feed.
@@ -323,7 +345,8 @@ using StoreRequest =
                  StoreReportMatches, StoreUploadCopy, StoreFinishReconciliation, StoreGetMatch,
                  StoreReadEvents, StoreListMatches, StoreListStaleMatches, StoreRecordRead,
                  StoreAcknowledge, StorePrune, StoreGetState, StoreSetRecoveryMode,
-                 StoreReadCompletions, StoreGetFeedHead, StoreExchangeEventTypes>;
+                 StoreReadCompletions, StoreGetFeedHead, StoreExchangeEventTypes, StoreUploadCopies,
+                 StoreDeletePages>;
 
 using StoreResponse =
     std::variant<std::monostate, StoredNodes, StoredMatch, std::vector<MatchReceipt>, MatchReceipt,

@@ -56,7 +56,7 @@ TEST_F(OutcomeRecoveryTest, NoNodeAnswersUnresolvedAfterAnOutcomeThatTheStoreLac
   cluster->get_store().set_interceptor([](int /*node_index*/, const StoreRequest& request) {
     return StoreRequestFault{.drops_request =
                                  std::holds_alternative<StoreReportMatches>(request) ||
-                                 std::holds_alternative<StoreUploadCopy>(request) ||
+                                 std::holds_alternative<StoreUploadCopies>(request) ||
                                  std::holds_alternative<StoreListStaleMatches>(request)};
   });
   apply_to_nodes(voters, &SimulatedNode::restart);

@@ -5,7 +5,6 @@
 
 #include "node/control_plane/drain_status.h"
 #include "node/result_fixture.h"
-#include "node/services/store_dispatcher.h"
 
 namespace tickwire::test {
 
@@ -21,9 +20,11 @@ class UploadTest : public ResultTest {
 
   static std::size_t count_page_bytes(const StoreRequest& request) {
     std::size_t byte_count = 0;
-    if (const auto* const upload = std::get_if<StoreUploadCopy>(&request)) {
-      for (const UploadPage& page : upload->pages) {
-        byte_count += page.events.size();
+    if (const auto* const batch = std::get_if<StoreUploadCopies>(&request)) {
+      for (const StoreUploadCopy& upload : batch->uploads) {
+        for (const UploadPage& page : upload.pages) {
+          byte_count += page.events.size();
+        }
       }
     }
     return byte_count;
@@ -47,9 +48,9 @@ class UploadTest : public ResultTest {
         const TimePoint end_time =
             std::max(queue_end_times_[node_index], now) +
             from_milliseconds(8.0 * static_cast<double>(byte_count) / path.kbit_s);
-        queue_end_times_[node_index] = std::min(end_time, now + kStoreResponseTimeout);
+        queue_end_times_[node_index] = std::min(end_time, now + kStoreSilenceTimeout);
         fault.request_delay += end_time - now;
-        fault.drops_request |= end_time > now + kStoreResponseTimeout;
+        fault.drops_request |= end_time > now + kStoreSilenceTimeout;
       }
       return fault;
     });

@@ -136,7 +136,8 @@ class VoterTableTest : public testing::Test,
   WallTime get_wall_time() override { return {}; }
   TimePoint read_clock() override { return context.get_now(); }
   void handle_peer_gone(const Peer& /*peer*/) override {}
-  void submit_store_request(std::uint64_t /*request_id*/, StoreRequest /*request*/) override {}
+  void submit_store_request(std::uint64_t /*request_id*/, StoreRequest /*request*/,
+                            Duration /*max_queue_time*/) override {}
   void submit_archive_task(std::uint64_t /*task_id*/, ArchiveTask /*task*/) override {}
   void report_event(const NodeEvent& /*event*/) override {}
   void append_journal_record(ByteSpan bytes, bool /*is_urgent*/) override {

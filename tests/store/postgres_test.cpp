@@ -359,6 +359,114 @@ TEST_F(PostgresTest, PeriodicReportsOfANodeTakeThreeRoundTrips) {
   EXPECT_EQ(proxy.round_trip_count, 3);
 }
 
+TEST_F(PostgresTest, NewAndLargeStatementsWaitForNoAnswer) {
+  start_store();
+  const std::string server = describe_postgres_server(parse_postgres_url(options.url)->front());
+  SilencingProxy proxy(*parse_address(server));
+  StoreConnector connector(replace_in_url(server, to_string(proxy.get_address())));
+  SqlConnection& connection = **connector.connect();
+  proxy.silence_connections();
+  const std::string text(3000, 'x');
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(
+        connection.enqueue(fmt::format("SELECT {}, $1", index), std::array<SqlParameter, 1>{text})
+            .get_message(),
+        "");
+  }
+}
+
+TEST_F(PostgresTest, ErrorInALongPipelineCommitsNothing) {
+  start_store();
+  StoreConnector connector(options);
+  {
+    SqlTransaction transaction(**connector.connect());
+    for (int index = 0; index < 500; ++index) {
+      transaction.enqueue("UPDATE tickwire_cluster SET recovery_time = 1000 / $1", index - 250);
+    }
+    EXPECT_EQ(transaction.commit().get_code(), StatusCode::kDataLoss);
+  }
+  EXPECT_TRUE(connector.is_connected());
+  EXPECT_EQ(query_first_member("SELECT recovery_time FROM tickwire_cluster"), "0");
+}
+
+TEST_F(PostgresTest, ServerCancelsAnAbandonedStatement) {
+  start_store();
+  auto connection = *PostgresConnection::connect(parse_postgres_url(options.url)->front());
+  EXPECT_FALSE(connection->query_text("SELECT pg_sleep(600)").is_ok());
+  connection.reset();
+  EXPECT_TRUE(wait_until([&] {
+    return query_first_member(
+               "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == "0";
+  }));
+}
+
+TEST_F(PostgresTest, CommitThatAClearedSettingReleasesIsNotConfirmed) {
+  start_store({.member_count = 3, .promotes_automatically = false});
+  signal_standbys(SIGKILL);
+  StoreOptions primary = options;
+  primary.url = postgres->get_member_url(0);
+  auto error = std::async([&] { return get_error(primary); });
+  ASSERT_TRUE(wait_until(
+      [&] { return query_first_member(std::string("SELECT count(*)") + kWaitingCommits) == "1"; }));
+  query_first_member("ALTER SYSTEM SET synchronous_standby_names = ''");
+  query_first_member("SELECT pg_reload_conf()");
+  EXPECT_NE(error.get(), "");
+}
+
+// A pooler in transaction mode gives a client the statements that another has prepared.
+TEST_F(PostgresTest, StatementOfAnotherClientNeverRuns) {
+  start_store();
+  const auto connection = *PostgresConnection::connect(parse_postgres_url(options.url)->front());
+  ASSERT_TRUE(connection->execute("SELECT 1", {}).is_ok());
+  const auto other = *PostgresConnection::connect(parse_postgres_url(options.url)->front());
+  ASSERT_TRUE(other->execute("SELECT 2", {}).is_ok());
+  const std::string name = *other->query_text("SELECT name FROM pg_prepared_statements");
+  ASSERT_TRUE(connection->query_text("DEALLOCATE ALL; PREPARE " + name + " AS SELECT 2").is_ok());
+  EXPECT_THAT(connection->execute("SELECT 1", {}).get_status().get_message(), HasSubstr("pooler"));
+
+  SqlTransaction transaction(*other);
+  transaction.execute<int, int>("SELECT CAST(1 AS BIGINT)");
+  EXPECT_THAT(transaction.get_status().get_message(), HasSubstr("1 columns instead of 2"));
+}
+
+TEST_F(PostgresTest, WritableServerThatIsNotTheStoreIsSkipped) {
+  start_store();
+  const std::string server = describe_postgres_server(parse_postgres_url(options.url)->front());
+  const auto other = *LocalPostgres::start({.directory = get_path() / "other"});
+  const PostgresSettings settings = parse_postgres_url(other->get_url())->front();
+  ASSERT_TRUE(
+      other
+          ->query_member(0, fmt::format("ALTER USER CURRENT_USER PASSWORD '{}'",
+                                        parse_postgres_url(options.url)->front().at("password")))
+          .is_ok());
+  EXPECT_THAT(get_error(replace_in_url(server, describe_postgres_server(settings))),
+              HasSubstr("tickwire store init"));
+  EXPECT_EQ(get_error(replace_in_url(server, describe_postgres_server(settings) + "," + server)),
+            "");
+}
+
+TEST_F(PostgresTest, FilteredListWorksInALatin1Database) {
+  start_store();
+  query_first_member("CREATE DATABASE latin1 TEMPLATE template0 ENCODING 'LATIN1' LOCALE 'C'");
+  const StoreOptions latin1 = replace_in_url("/postgres\\?", "/latin1?");
+  ASSERT_EQ(initialize_store(latin1).get_message(), "");
+  EXPECT_EQ(get_error(latin1, StoreListMatches{.filter = {.phase = MatchPhase::kRunning}}), "");
+}
+
+TEST_F(PostgresTest, RequestExpiresInTheQueueWhileBothConnectionsAreBusy) {
+  start_store();
+  std::promise<void> release;
+  const auto block = [future = release.get_future().share()](const auto& /*response*/) {
+    future.wait();
+  };
+  client->submit(StoreGetState(), block, 1h);
+  client->submit(StoreGetState(), block, 1h);
+  EXPECT_THAT(client->execute(StoreRegisterMatch{"m", 1, running}).get_status().get_message(),
+              HasSubstr("for a connection"));
+  release.set_value();
+  EXPECT_FALSE(call(StoreGetMatch{"m"}).match);
+}
+
 TEST_F(PostgresTest, DestructorAbandonsARequestInProgress) {
   start_store({.member_count = 3, .promotes_automatically = false});
   signal_standbys(SIGSTOP);

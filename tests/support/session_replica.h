@@ -20,7 +20,8 @@ class SessionIo : public WorkerIo {
   void report_event(const NodeEvent& event) override { events.push_back(event); }
 
   DatagramSink& get_peer_sink() override { refuse_call(); }
-  void submit_store_request(std::uint64_t /*id*/, StoreRequest /*request*/) override {
+  void submit_store_request(std::uint64_t /*id*/, StoreRequest /*request*/,
+                            Duration /*max_queue_time*/) override {
     refuse_call();
   }
   void append_journal_record(ByteSpan /*record*/, bool /*is_urgent*/) override { refuse_call(); }

@@ -47,10 +47,11 @@ class Outbox {
     TimePoint verification_time = kNever;      // The earliest.
     Duration report_interval{};
     std::optional<WallTime> first_report_time;
+    // Lowered by a failed report, so that the batches close in on a row that fails them.
+    std::size_t max_batch_size = kMaxReportsPerRequest;
     bool needs_content = false;  // The next report must describe the files.
     bool has_outcome_file = false;
     bool is_reported = false;
-    bool is_isolated = false;  // Its last batch was rejected, so it gets a request of its own.
     bool is_repeated = false;  // By `repeat_all_reports`, and not confirmed since.
     bool is_busy = false;      // A step below is in progress, and `schedule_` omits the entry.
 
@@ -58,6 +59,14 @@ class Outbox {
     // The files are of an interrupted creation. A report would take the match id.
     [[nodiscard]] bool is_unstarted() const;
     [[nodiscard]] std::vector<ReplicaId> list_replicas_without_file(bool is_of_earlier_run) const;
+  };
+
+  // A copy whose pages the store expects from `first_event` on.
+  struct PendingUpload {
+    Entry* entry = nullptr;
+    CopySource source;
+    EventSequence first_event = 0;
+    bool is_isolated = false;  // Its last batch was rejected, so it gets a request of its own.
   };
 
   void load_files(int attempt_number);
@@ -73,9 +82,15 @@ class Outbox {
   void schedule_batch();
   // For a store that has lost a confirmed result, or has entered recovery mode.
   void repeat_all_reports();
-  // Limits the concurrent reads and uploads. Each `transfer` must end in `finish_transfer`.
+  // Limits the concurrent reads of files. Each `transfer` must end in `finish_transfer`.
   void queue_transfer(std::function<void()> transfer);
   void finish_transfer();
+  // These three handle a batch of `pending_uploads_`, in order.
+  void start_uploads();
+  void send_uploads(std::vector<PendingUpload> batch,
+                    std::vector<Result<std::vector<UploadPage>>> page_lists);
+  void handle_upload_receipts(const std::vector<PendingUpload>& batch, TimePoint start_time,
+                              const Result<std::vector<MatchReceipt>>& receipts);
 
   // The steps for an entry, in order. Each path ends in `finish_step`, or erases the entry.
   void send_batch();
@@ -121,7 +136,11 @@ class Outbox {
   WallTime recovery_time_;                       // The newest in a receipt.
   std::deque<std::function<void()>> transfers_;  // Those that have not started.
   std::size_t transfer_count_ = 0;
+  std::deque<PendingUpload> pending_uploads_;
+  std::size_t upload_batch_count_ = 0;  // In progress.
+  // A failure halves these limits of a batch, so that neither a slow store nor one row stops all.
   std::size_t upload_bytes_ = kMaxUploadBytes / 2;
+  std::size_t max_report_count_ = kMaxReportsPerRequest;
   TimePoint batch_time_ = kNever;
   TimePoint retry_time_ = TimePoint::min();
   bool is_loaded_ = false;

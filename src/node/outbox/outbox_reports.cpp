@@ -54,10 +54,11 @@ void Outbox::send_batch() {
   is_reporting_ = true;
   StoreReportMatches request;
   std::vector<std::pair<Entry*, std::uint64_t>> versions;
-  while (!schedule_.empty() && versions.size() < kMaxReportsPerRequest) {
+  std::size_t max_count = max_report_count_;
+  while (!schedule_.empty()) {
     Entry& entry = entries_.at(schedule_.begin()->second);
-    if (entry.report_time > context_.get_now() ||
-        (!versions.empty() && (entry.is_isolated || versions.front().first->is_isolated))) {
+    max_count = std::min(max_count, entry.max_batch_size);
+    if (entry.report_time > context_.get_now() || versions.size() >= max_count) {
       break;
     }
     schedule_.erase(schedule_.begin());
@@ -80,22 +81,31 @@ void Outbox::send_batch() {
     schedule_batch();
     return;
   }
-  context_.store.submit(std::move(request),
-                        [this, versions](const Result<std::vector<MatchReceipt>>& receipts) {
-                          const Duration retry_delay = handle_store_status(receipts.get_status());
-                          for (std::size_t index = 0; index < versions.size(); ++index) {
-                            const auto& [entry, version] = versions[index];
-                            entry->is_isolated = retry_delay > 0s;
-                            receipts.is_ok() && entry->version == version
-                                ? handle_receipt(*entry, (*receipts)[index])
-                                : finish_step(*entry, versions.size() == 1 ? retry_delay : 0s);
-                          }
-                          if (receipts.is_ok()) {
-                            handle_recovery_time(receipts->front().recovery_time);
-                          }
-                          is_reporting_ = false;
-                          schedule_batch();
-                        });
+  context_.store.submit(
+      std::move(request), [this, versions](const Result<std::vector<MatchReceipt>>& receipts) {
+        const bool is_unavailable = receipts.get_status().get_code() == StatusCode::kUnavailable;
+        // Further failures are those of an outage, and say nothing about the rows.
+        const bool is_first_failure = is_unavailable && !has_store_error_;
+        const Duration retry_delay = handle_store_status(receipts.get_status());
+        max_report_count_ = std::clamp<std::size_t>(
+            is_unavailable ? versions.size() / 2 : 2 * max_report_count_, 1, kMaxReportsPerRequest);
+        for (std::size_t index = 0; index < versions.size(); ++index) {
+          const auto& [entry, version] = versions[index];
+          if (!is_unavailable) {
+            entry->max_batch_size = receipts.is_ok() ? kMaxReportsPerRequest : 1;
+          } else if (is_first_failure) {
+            entry->max_batch_size = (versions.size() + 1) / 2;
+          }
+          receipts.is_ok() && entry->version == version
+              ? handle_receipt(*entry, (*receipts)[index])
+              : finish_step(*entry, versions.size() == 1 ? retry_delay : 0s);
+        }
+        if (receipts.is_ok()) {
+          handle_recovery_time(receipts->front().recovery_time);
+        }
+        is_reporting_ = false;
+        schedule_batch();
+      });
 }
 
 void Outbox::handle_receipt(Entry& entry, const MatchReceipt& receipt) {
@@ -117,8 +127,7 @@ void Outbox::handle_receipt(Entry& entry, const MatchReceipt& receipt) {
       finish_step(entry, entry.needs_content ? 0s : entry.upload_time - context_.get_now());
     } else if (needs_pages) {
       const CopySource& source = entry.content->sources.begin()[next - receipt.next_events.begin()];
-      queue_transfer(
-          [this, &entry, source, first = **next] { upload_pages(entry, source, first); });
+      upload_pages(entry, source, **next);
     } else {
       entry.content.reset();
       finish_step(entry, advance_report_interval(entry));

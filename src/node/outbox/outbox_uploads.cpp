@@ -7,7 +7,33 @@ namespace tickwire {
 namespace {
 
 constexpr std::size_t kMaxTransferCount = 4;
-constexpr std::size_t kMinUploadBytes = 4096;
+constexpr std::size_t kMaxUploadBatchCount = 2;
+constexpr std::size_t kMinUploadBytes = 4096;  // For each copy of a batch.
+// A batch keeps its locks and its connection for this long, so its size adapts to the link.
+constexpr Duration kTargetUploadTime = 1s;
+
+using PageList = Result<std::vector<UploadPage>>;
+
+// Reads the pages of the first copies, until they have about `byte_count` bytes.
+std::vector<PageList> read_page_lists(const FileSystem& files,
+                                      std::span<const std::pair<CopySource, EventSequence>> copies,
+                                      std::size_t byte_count) {
+  std::vector<PageList> lists;
+  for (const auto& [source, first_event] : copies) {
+    const PageList& pages =
+        lists.emplace_back(read_upload_pages(files, source, first_event, byte_count));
+    std::size_t used_bytes = source.copy.result.size();
+    for (const UploadPage& page :
+         pages.is_ok() ? std::span(*pages) : std::span<const UploadPage>()) {
+      used_bytes += page.events.size();
+    }
+    if (used_bytes + kMinUploadBytes > byte_count) {
+      break;
+    }
+    byte_count -= used_bytes;
+  }
+  return lists;
+}
 
 }  // namespace
 
@@ -47,45 +73,94 @@ void Outbox::read_content(Entry& entry, const std::shared_ptr<std::optional<Jour
 }
 
 void Outbox::upload_pages(Entry& entry, const CopySource& source, EventSequence first_event) {
-  const auto handle_response = [this, &entry, source, start_time = context_.get_now()](
-                                   const Result<MatchReceipt>& receipt) {
-    const Duration retry_delay = handle_store_status(receipt.get_status());
-    // On a slow link, a smaller request finishes before its timeout.
-    if (!receipt.is_ok()) {
-      upload_bytes_ = std::max(upload_bytes_ / 2, kMinUploadBytes);
-    } else if (context_.get_now() - start_time < kStoreResponseTimeout / 3) {
-      upload_bytes_ = std::min(upload_bytes_ + upload_bytes_ / 8, kMaxUploadBytes / 2);
+  pending_uploads_.push_back({&entry, source, first_event});
+  // The other receipts of the same response join the batch.
+  context_.scheduler.run_after(0s, [this] { start_uploads(); });
+}
+
+void Outbox::start_uploads() {
+  if (upload_batch_count_ == kMaxUploadBatchCount || pending_uploads_.empty()) {
+    return;
+  }
+  ++upload_batch_count_;
+  const std::size_t max_count = std::min(upload_bytes_ / kMinUploadBytes, kMaxReportsPerRequest);
+  std::vector<PendingUpload> batch;
+  std::vector<std::pair<CopySource, EventSequence>> copies;
+  do {
+    copies.emplace_back(pending_uploads_.front().source, pending_uploads_.front().first_event);
+    batch.push_back(std::move(pending_uploads_.front()));
+    pending_uploads_.pop_front();
+  } while (!pending_uploads_.empty() && batch.size() < max_count && !batch.front().is_isolated &&
+           !pending_uploads_.front().is_isolated);
+  context_.archive.submit(
+      [copies = std::move(copies), byte_count = upload_bytes_](ArchiveStore& store) {
+        return read_page_lists(store.get_files(), copies, byte_count);
+      },
+      [this, batch = std::move(batch)](std::vector<PageList> page_lists) {
+        send_uploads(batch, std::move(page_lists));
+        start_uploads();
+      });
+}
+
+void Outbox::send_uploads(std::vector<PendingUpload> batch, std::vector<PageList> page_lists) {
+  for (; batch.size() > page_lists.size(); batch.pop_back()) {
+    pending_uploads_.push_front(std::move(batch.back()));
+  }
+  StoreUploadCopies request;
+  std::vector<PendingUpload> sent_batch;
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    PendingUpload& upload = batch[index];
+    if (!page_lists[index].is_ok()) {
+      report_event(NodeEventKind::kArchiveError, upload.source.file.match_id,
+                   page_lists[index].get_status().get_message());
+      upload.entry->content.reset();
+      finish_step(*upload.entry, kStoreRetryDelay);
+      continue;
     }
-    if (receipt.is_ok()) {
+    MatchReport report = make_report(*upload.entry);
+    report.copies = {upload.source.copy};
+    request.uploads.push_back(
+        {std::move(report), upload.first_event, *std::move(page_lists[index])});
+    sent_batch.push_back(std::move(upload));
+  }
+  if (sent_batch.empty()) {
+    --upload_batch_count_;
+    return;
+  }
+  context_.store.submit(std::move(request),
+                        std::bind_front(&Outbox::handle_upload_receipts, this,
+                                        std::move(sent_batch), context_.get_now()));
+}
+
+void Outbox::handle_upload_receipts(const std::vector<PendingUpload>& batch, TimePoint start_time,
+                                    const Result<std::vector<MatchReceipt>>& receipts) {
+  --upload_batch_count_;
+  const Duration retry_delay = handle_store_status(receipts.get_status());
+  const Duration elapsed_time = context_.get_now() - start_time;
+  if (receipts.get_status().get_code() == StatusCode::kUnavailable ||
+      elapsed_time > 2 * kTargetUploadTime) {
+    upload_bytes_ = std::max(upload_bytes_ / 2, kMinUploadBytes);
+  } else if (elapsed_time < kTargetUploadTime) {
+    upload_bytes_ = std::min(upload_bytes_ + upload_bytes_ / 8, kMaxUploadBytes / 2);
+  }
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    const auto& [entry, source, first_event, is_isolated] = batch[index];
+    if (retry_delay > 0s && batch.size() > 1) {
+      pending_uploads_.push_back({entry, source, first_event, /*is_isolated=*/true});
+      continue;
+    }
+    if (receipts.is_ok()) {
       last_upload_time_ = context_.get_now();
-      entry.deletion_time = kNever;
-      if (const std::optional<EventSequence> next = receipt->next_events.front()) {
-        upload_pages(entry, source, *next);
-        return;
+      entry->deletion_time = kNever;
+      if (const std::optional<EventSequence> next = (*receipts)[index].next_events.front()) {
+        pending_uploads_.push_back({entry, source, *next});
+        continue;
       }
       report_event(NodeEventKind::kResultUploaded, source.file.match_id, source.file.get_name());
     }
-    finish_transfer();
-    finish_step(entry, retry_delay);
-  };
-  context_.archive.submit(
-      [=, byte_count = upload_bytes_](ArchiveStore& store) {
-        return read_upload_pages(store.get_files(), source, first_event, byte_count);
-      },
-      [=, this, &entry](Result<std::vector<UploadPage>> pages) {
-        if (!pages.is_ok()) {
-          report_event(NodeEventKind::kArchiveError, source.file.match_id,
-                       pages.get_status().get_message());
-          entry.content.reset();
-          finish_transfer();
-          finish_step(entry, kStoreRetryDelay);
-          return;
-        }
-        MatchReport report = make_report(entry);
-        report.copies = {source.copy};
-        context_.store.submit(StoreUploadCopy{std::move(report), first_event, *std::move(pages)},
-                              handle_response);
-      });
+    finish_step(*entry, retry_delay);
+  }
+  start_uploads();
 }
 
 }  // namespace tickwire

@@ -7,6 +7,8 @@
 namespace tickwire {
 namespace {
 
+constexpr Duration kDeletionRetryDelay = 2s;
+
 bool may_gain_saved_events(const StoredResult& result) {
   return result.may_lack_events && !result.missing_nodes.empty();
 }
@@ -126,6 +128,17 @@ void read_events(ServiceContext& context, const ReadEventsRequest& request, Inca
       });
 }
 
+// Continues the deletion that an acknowledgement has started, one bounded request at a time.
+void delete_obsolete_pages(ServiceContext& context, const StoreDeletePages& request) {
+  context.store.submit(request, [&context, request](const Result<MatchLookup>& lookup) {
+    if (lookup.is_ok() ? lookup->has_obsolete_pages
+                       : lookup.get_status().get_code() == StatusCode::kUnavailable) {
+      context.scheduler.run_after(lookup.is_ok() ? 0s : context.draw_delay(kDeletionRetryDelay),
+                                  [&context, request] { delete_obsolete_pages(context, request); });
+    }
+  });
+}
+
 }  // namespace
 
 MatchSummary summarize_row(const StoredMatch& row) {
@@ -181,7 +194,11 @@ void serve_result_request(ServiceContext& context, const ControlRequest& request
   } else if (const auto* const acknowledgement = std::get_if<AcknowledgeResultRequest>(&request)) {
     context.store.submit(StoreAcknowledge{match_id, row.record.incarnation,
                                           acknowledgement->result_revision, !row.record.is_final()},
-                         [match_id, respond](const Result<MatchLookup>& lookup) {
+                         [&context, match_id, respond](const Result<MatchLookup>& lookup) {
+                           if (lookup.is_ok() && lookup->has_obsolete_pages) {
+                             delete_obsolete_pages(context,
+                                                   {match_id, lookup->match->record.incarnation});
+                           }
                            respond(ControlResponse{lookup.is_ok() && !lookup->match
                                                        ? check_readability(match_id, *lookup)
                                                        : lookup.get_status()});

@@ -28,8 +28,10 @@ class ServiceIo {
   // Reads the clock that supplies the `now` argument of the caller's functions.
   virtual TimePoint read_clock() = 0;
 
-  // Answered at most once, through `handle_store_response`.
-  virtual void submit_store_request(std::uint64_t request_id, StoreRequest request) = 0;
+  // Answered once, through `handle_store_response`. The request fails without running if it has
+  // waited `max_queue_time` for a connection. With 0, it is then dropped without an answer.
+  virtual void submit_store_request(std::uint64_t request_id, StoreRequest request,
+                                    Duration max_queue_time) = 0;
   // Runs `task` on the node's archive thread, after the node's earlier tasks. Answered through
   // `handle_archive_completion`.
   virtual void submit_archive_task(std::uint64_t task_id, ArchiveTask task) = 0;

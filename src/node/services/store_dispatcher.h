@@ -8,18 +8,17 @@
 
 namespace tickwire {
 
-inline constexpr Duration kStoreResponseTimeout = 3s;
-
 class StoreDispatcher {
  public:
   StoreDispatcher(ServiceIo& io, Scheduler& scheduler) : io_(io), scheduler_(scheduler) {}
 
-  // Calls `callback` once, after returning: with the response, with the store's error, or with
-  // kUnavailable after `timeout`. A request that failed with kUnavailable may still take effect.
-  // An urgent request is sent again while it has no response, since its connection may be silent.
+  // Calls `callback` once, after returning, with the response or with the error of the store's
+  // client. A request that failed with kUnavailable may still take effect. `timeout` is for a read
+  // that the caller can do without: it then gets kUnavailable, and a queued request is dropped.
+  // An urgent request that is overdue also runs on an idle connection, since its own may be silent.
   template <bool kIsUrgent = false, class Request>
   void submit(Request request, std::function<void(Result<typename Request::Response>)> callback,
-              Duration timeout = kStoreResponseTimeout) {
+              std::optional<Duration> timeout = std::nullopt) {
     submit_variant(
         std::move(request), kIsUrgent,
         [callback = std::move(callback)](Result<StoreResponse> response) {
@@ -36,16 +35,22 @@ class StoreDispatcher {
 
  private:
   using VariantCallback = std::function<void(Result<StoreResponse>)>;
+  struct PendingRequest {
+    VariantCallback callback;
+    TimePoint submit_time;
+    bool is_urgent = false;
+  };
 
   void submit_variant(StoreRequest request, bool is_urgent, VariantCallback callback,
-                      Duration timeout);
-  void schedule_repeat(std::uint64_t request_id, StoreRequest request);
+                      std::optional<Duration> timeout);
+  void schedule_repeat(std::uint64_t request_id, StoreRequest request, int remaining_count);
 
   ServiceIo& io_;
   Scheduler& scheduler_;
   std::uint64_t last_request_id_ = 0;
   TimePoint next_repeat_time_ = TimePoint::min();
-  std::map<std::uint64_t, VariantCallback> callbacks_;
+  Duration last_response_time_{};  // Of the last urgent request that succeeded without a repeat.
+  std::map<std::uint64_t, PendingRequest> requests_;
 };
 
 }  // namespace tickwire

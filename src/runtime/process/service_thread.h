@@ -70,13 +70,17 @@ class ServiceThread : protected Io {
   WallTime get_wall_time() final { return read_wall_clock() + faults_.wall_clock_offset; }
   TimePoint read_clock() final { return read_monotonic_clock(); }
 
-  void submit_store_request(std::uint64_t request_id, StoreRequest request) final {
-    services_.store.submit(std::move(request), [this, request_id](Result<StoreResponse> response) {
-      post_task(
-          [request_id, response = std::move(response)](Service& service, TimePoint now) mutable {
+  void submit_store_request(std::uint64_t request_id, StoreRequest request,
+                            Duration max_queue_time) final {
+    services_.store.submit(
+        std::move(request),
+        [this, request_id](Result<StoreResponse> response) {
+          post_task([request_id, response = std::move(response)](Service& service,
+                                                                 TimePoint now) mutable {
             service.handle_store_response(request_id, std::move(response), now);
           });
-    });
+        },
+        max_queue_time);
   }
 
   void submit_archive_task(std::uint64_t task_id, ArchiveTask task) final {

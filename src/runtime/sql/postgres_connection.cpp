@@ -2,6 +2,7 @@
 
 #include <endian.h>
 #include <libpq-fe.h>
+#include <openssl/ssl.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 
@@ -21,9 +22,11 @@ constexpr Oid kTextOid = 25;
 constexpr int kBinaryFormat = 1;
 // The kernel of a paused server still acknowledges a short statement.
 constexpr int kMinProgressBytes = 1024;
-// The server's idle timeout does not run between the statements of a pipeline. So those must leave
-// in one write, or a node that is paused between two writes would keep its locks.
-constexpr std::size_t kMaxPipelinedBytes = 7000;
+// The server's idle timeout runs only after a synchronization point. So a pipeline is cut into
+// segments that each end with one and leave in one write, or a node that is paused between two
+// writes would keep its locks.
+constexpr std::size_t kMaxSegmentBytes = 7000;
+constexpr std::size_t kParameterOverheadBytes = 10;
 constexpr std::size_t kStatementOverheadBytes = 128;
 
 // The server's defaults must not weaken a commit or hide its warning. The timeouts release the
@@ -38,12 +41,15 @@ constexpr const char* kSettingsStatement = R"(
 
 // No timeout above ends a session whose client vanishes in the middle of a message. Every
 // query is written for an index scan, but a plan that is cached for all parameters, or was made for
-// an empty table, could read a whole table.
+// an empty table, could read a whole table. With the last setting, which PostgreSQL 14 added, the
+// server cancels the statement of a connection that its client has closed.
 constexpr const char* kSessionStatements = R"(
     SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 1; SET tcp_user_timeout = 10000;
     SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off;
     SET enable_mergejoin = off; SET jit = off;
-    SET plan_cache_mode = force_generic_plan; SET max_parallel_workers_per_gather = 0)";
+    SET plan_cache_mode = force_generic_plan; SET max_parallel_workers_per_gather = 0;
+    SELECT set_config('client_connection_check_interval', '500ms', false)
+    WHERE current_setting('client_connection_check_interval', true) IS NOT NULL)";
 
 std::string get_error_field(const PGresult* result, int field) {
   const char* const value = PQresultErrorField(result, field);
@@ -54,6 +60,25 @@ int count_unacknowledged_bytes(int socket) {
   int byte_count = 0;
   ioctl(socket, TIOCOUTQ, &byte_count);
   return byte_count;
+}
+
+// Only kUnavailable concerns the whole store. The other codes concern the rows of one request.
+StatusCode classify_error(std::string_view state) {
+  if (state == "22021" || state == "22P05") {  // Text that the database's encoding lacks.
+    return StatusCode::kInvalidArgument;
+  }
+  // Data exception, constraint violation, program limit, a trigger's exception, corruption.
+  for (const std::string_view error_class : {"22", "23", "54", "P0", "XX"}) {
+    if (state.starts_with(error_class)) {
+      return StatusCode::kDataLoss;
+    }
+  }
+  return StatusCode::kUnavailable;
+}
+
+bool is_writable(int socket) {
+  pollfd descriptor{socket, POLLOUT, 0};
+  return poll(&descriptor, 1, 0) > 0;
 }
 
 SqlResult read_rows(PGresult* result) {
@@ -113,31 +138,27 @@ Result<std::unique_ptr<PostgresConnection>> PostgresConnection::connect(
 PostgresConnection::~PostgresConnection() { PQfinish(connection_); }
 
 Status PostgresConnection::begin_transaction() {
-  TICKWIRE_RETURN_IF_ERROR(enqueue("BEGIN ISOLATION LEVEL READ COMMITTED", {}));
-  TICKWIRE_RETURN_IF_ERROR(enqueue(kSettingsStatement, {}));
-  settings_index_ = pipelined_count_ - 1;
-  return {};
-}
-
-Result<SqlResult> PostgresConnection::execute(const std::string& sql,
-                                              std::span<const SqlParameter> parameters) {
-  warning_.clear();
-  TICKWIRE_RETURN_IF_ERROR(send_statement(sql, parameters));
-  Result<SqlResult> result = flush_pipeline();
-  // If its wait for a standby is cancelled, a COMMIT succeeds with a warning.
-  if (sql == "COMMIT" && !warning_.empty()) {
-    return fail("a commit may be unreplicated: " + warning_);
-  }
-  return result;
+  TICKWIRE_RETURN_IF_ERROR(
+      send_statement(CommandKind::kBegin, "BEGIN ISOLATION LEVEL READ COMMITTED"));
+  return send_statement(CommandKind::kStandbyQuery, kSettingsStatement);
 }
 
 Status PostgresConnection::enqueue(const std::string& sql,
                                    std::span<const SqlParameter> parameters) {
-  TICKWIRE_RETURN_IF_ERROR(send_statement(sql, parameters));
-  return pipelined_bytes_ > kMaxPipelinedBytes ? flush_pipeline().get_status() : Status();
+  return send_statement(CommandKind::kStatement, sql, parameters);
 }
 
-Status PostgresConnection::send_statement(const std::string& sql,
+// Clearing synchronous_standby_names releases the commits that wait, without a warning.
+Status PostgresConnection::enqueue_commit() {
+  TICKWIRE_RETURN_IF_ERROR(reserve_segment_bytes(4 * kStatementOverheadBytes));
+  TICKWIRE_RETURN_IF_ERROR(send_statement(CommandKind::kCommit, "COMMIT"));
+  return options_.requires_synchronous_standby
+             ? send_statement(CommandKind::kStandbyQuery,
+                              "SELECT current_setting('synchronous_standby_names')")
+             : Status();
+}
+
+Status PostgresConnection::send_statement(CommandKind kind, const std::string& sql,
                                           std::span<const SqlParameter> parameters) {
   TICKWIRE_RETURN_IF_ERROR(failure_);
   std::vector<Oid> types;
@@ -161,68 +182,100 @@ Status PostgresConnection::send_statement(const std::string& sql,
         parameter);
   }
   const std::vector<int> formats(parameters.size(), kBinaryFormat);
-  const std::size_t byte_count = std::reduce(sizes.begin(), sizes.end(), kStatementOverheadBytes);
-  if (!statement_names_.contains(sql) || pipelined_bytes_ + byte_count > kMaxPipelinedBytes) {
-    TICKWIRE_RETURN_IF_ERROR(flush_pipeline());
+  if (PQenterPipelineMode(connection_) != 1) {
+    return fail(PQerrorMessage(connection_));
   }
-  const Result<std::string> name = prepare_statement(sql, types);
-  TICKWIRE_RETURN_IF_ERROR(name);
-  if (PQenterPipelineMode(connection_) != 1 ||
-      PQsendQueryPrepared(connection_, name->c_str(), static_cast<int>(parameters.size()),
+  const auto [entry, is_new] = statement_names_.try_emplace(sql);
+  std::string& name = entry->second;
+  if (is_new) {
+    // A pooler can mix up the statements of its clients, so one name never has two meanings.
+    name = fmt::format("tickwire_{:016x}", std::hash<std::string>()(sql));
+    const std::size_t byte_count =
+        kStatementOverheadBytes + sql.size() + types.size() * sizeof(Oid);
+    TICKWIRE_RETURN_IF_ERROR(reserve_segment_bytes(byte_count));
+    if (PQsendPrepare(connection_, name.c_str(), sql.c_str(), static_cast<int>(types.size()),
+                      types.data()) != 1) {
+      return fail(PQerrorMessage(connection_));
+    }
+    commands_.push_back({CommandKind::kPreparation, sql});
+    segment_bytes_ += byte_count;
+  }
+  const std::size_t byte_count = std::reduce(
+      sizes.begin(), sizes.end(), kStatementOverheadBytes + sizes.size() * kParameterOverheadBytes);
+  TICKWIRE_RETURN_IF_ERROR(reserve_segment_bytes(byte_count));
+  if (PQsendQueryPrepared(connection_, name.c_str(), static_cast<int>(parameters.size()),
                           values.data(), sizes.data(), formats.data(), kBinaryFormat) != 1) {
     return fail(PQerrorMessage(connection_));
   }
-  ++pipelined_count_;
-  pipelined_bytes_ += byte_count;
-  return {};
+  commands_.push_back({kind});
+  segment_bytes_ += byte_count;
+  return reserve_segment_bytes(0);
 }
 
-Result<SqlResult> PostgresConnection::flush_pipeline() {
-  Result<SqlResult> result = SqlResult();
-  if (pipelined_count_ == 0) {
-    return result;
+Status PostgresConnection::reserve_segment_bytes(std::size_t byte_count) {
+  if (segment_bytes_ == 0 || segment_bytes_ + byte_count <= kMaxSegmentBytes) {
+    return {};
   }
-  const bool is_sent = PQpipelineSync(connection_) == 1;
-  // The last result is that of the synchronization point.
-  for (std::size_t index = 0; index <= pipelined_count_; ++index) {
-    Result<SqlResult> next = receive_result(is_sent);
-    TICKWIRE_RETURN_IF_ERROR(failure_);
-    if (index == settings_index_ && next.is_ok() && options_.requires_synchronous_standby &&
-        next->rows.at(0).at(0) == SqlValue("")) {
-      next = make_error(StatusCode::kUnavailable,
-                        "the store at {} has an empty synchronous_standby_names; configure a "
-                        "synchronous standby, or set store.require_synchronous_standby to false if "
-                        "the database is replicated by other means",
-                        server_);
+  TICKWIRE_RETURN_IF_ERROR(send_synchronization());
+  // A writable socket has room for the next segment.
+  int flush_state = 0;
+  while ((flush_state = PQflush(connection_)) >= 0 &&
+         (flush_state > 0 || !is_writable(PQsocket(connection_)))) {
+    TICKWIRE_RETURN_IF_ERROR(receive_input(POLLIN | POLLOUT));
+  }
+  return flush_state < 0 ? fail(PQerrorMessage(connection_)) : Status();
+}
+
+Status PostgresConnection::send_synchronization() {
+  TICKWIRE_RETURN_IF_ERROR(failure_);
+  commands_.push_back({CommandKind::kSynchronization});
+  segment_bytes_ = 0;
+  return PQpipelineSync(connection_) == 1 ? Status() : fail(PQerrorMessage(connection_));
+}
+
+Result<std::vector<SqlResult>> PostgresConnection::flush() {
+  TICKWIRE_RETURN_IF_ERROR(failure_);
+  if (segment_bytes_ > 0) {
+    TICKWIRE_RETURN_IF_ERROR(send_synchronization());
+  }
+  warning_.clear();
+  std::vector<SqlResult> results;
+  Status status;
+  for (const Command& command : std::exchange(commands_, {})) {
+    const Result<ResultPointer> result = receive_result();
+    TICKWIRE_RETURN_IF_ERROR(result);
+    if (command.kind == CommandKind::kPreparation &&
+        PQresultStatus(result->get()) != PGRES_COMMAND_OK) {
+      statement_names_.erase(command.prepared_sql);
     }
-    if (result.is_ok() && index < pipelined_count_) {
-      result = std::move(next);
+    // The errors after the first are its consequences.
+    if (status.is_ok()) {
+      Result<SqlResult> rows = convert_result(command.kind, result->get());
+      TICKWIRE_RETURN_IF_ERROR(failure_);
+      status = rows.get_status();
+      if (rows.is_ok() &&
+          (command.kind == CommandKind::kStatement || command.kind == CommandKind::kCommit)) {
+        results.push_back(*std::move(rows));
+      }
     }
   }
-  pipelined_count_ = pipelined_bytes_ = 0;
-  settings_index_.reset();
-  return PQexitPipelineMode(connection_) == 1 ? std::move(result)
-                                              : fail(PQerrorMessage(connection_));
+  if (PQexitPipelineMode(connection_) != 1) {
+    return fail(PQerrorMessage(connection_));
+  }
+  TICKWIRE_RETURN_IF_ERROR(status);
+  return results;
 }
 
 Result<std::string> PostgresConnection::query_text(const std::string& sql) {
-  TICKWIRE_RETURN_IF_ERROR(failure_);
-  TICKWIRE_RETURN_IF_ERROR(flush_pipeline());
-  const Result<SqlResult> result = receive_result(PQsendQuery(connection_, sql.c_str()) == 1);
-  TICKWIRE_RETURN_IF_ERROR(result);
-  return result->rows.empty() ? "" : std::get<std::string>(result->rows.front().at(0));
-}
-
-Result<std::string> PostgresConnection::prepare_statement(const std::string& sql,
-                                                          std::span<const Oid> types) {
-  if (const auto name = statement_names_.find(sql); name != statement_names_.end()) {
-    return name->second;
+  TICKWIRE_RETURN_IF_ERROR(flush());
+  if (PQsendQuery(connection_, sql.c_str()) != 1) {
+    return fail(PQerrorMessage(connection_));
   }
-  const std::string name = fmt::format("tickwire_{}", statement_names_.size());
-  TICKWIRE_RETURN_IF_ERROR(
-      receive_result(PQsendPrepare(connection_, name.c_str(), sql.c_str(),
-                                   static_cast<int>(types.size()), types.data()) == 1));
-  return statement_names_[sql] = name;
+  const Result<ResultPointer> result = receive_result();
+  TICKWIRE_RETURN_IF_ERROR(result);
+  const Result<SqlResult> table = convert_result(CommandKind::kStatement, result->get());
+  TICKWIRE_RETURN_IF_ERROR(table);
+  return table->rows.empty() ? "" : std::get<std::string>(table->rows.front().at(0));
 }
 
 Status PostgresConnection::wait_for_socket(short events) {
@@ -247,44 +300,66 @@ Status PostgresConnection::wait_for_socket(short events) {
   }
 }
 
-Result<SqlResult> PostgresConnection::receive_result(bool is_sent) {
-  std::unique_ptr<PGresult, decltype(&PQclear)> result(nullptr, PQclear);
+Status PostgresConnection::receive_input(short events) {
+  // libpq reads only a part of a large TLS record, and the rest does not make the socket readable.
+  const auto* const tls = static_cast<const SSL*>(PQsslStruct(connection_, "OpenSSL"));
+  if (tls == nullptr || SSL_pending(tls) == 0) {
+    TICKWIRE_RETURN_IF_ERROR(wait_for_socket(events));
+  }
+  return PQconsumeInput(connection_) == 1 ? Status() : fail(PQerrorMessage(connection_));
+}
+
+Result<PostgresConnection::ResultPointer> PostgresConnection::receive_result() {
+  ResultPointer result(nullptr, PQclear);
   while (true) {
-    const int flush_state = is_sent ? PQflush(connection_) : -1;
+    const int flush_state = PQflush(connection_);
     if (flush_state < 0 || PQstatus(connection_) == CONNECTION_BAD) {
       return fail(PQerrorMessage(connection_));
     }
     if (PQisBusy(connection_) == 1) {
-      TICKWIRE_RETURN_IF_ERROR(wait_for_socket(flush_state == 0 ? POLLIN : POLLIN | POLLOUT));
-      is_sent = PQconsumeInput(connection_) == 1;
-    } else if (PGresult* const next = PQgetResult(connection_)) {
+      TICKWIRE_RETURN_IF_ERROR(receive_input(flush_state == 0 ? POLLIN : POLLIN | POLLOUT));
+      continue;
+    }
+    PGresult* const next = PQgetResult(connection_);
+    if (next != nullptr) {
       result.reset(next);
-      if (PQresultStatus(next) == PGRES_PIPELINE_SYNC) {  // No null result follows it.
-        return SqlResult();
-      }
-    } else {
-      break;
+    }
+    // No null result follows a synchronization point.
+    if (next == nullptr || PQresultStatus(next) == PGRES_PIPELINE_SYNC) {
+      return result;
     }
   }
-  const ExecStatusType status = PQresultStatus(result.get());
-  if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK) {
-    return read_rows(result.get());
+}
+
+Result<SqlResult> PostgresConnection::convert_result(CommandKind kind, PGresult* result) {
+  const ExecStatusType status = PQresultStatus(result);
+  if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK || status == PGRES_PIPELINE_SYNC) {
+    // If its wait for a standby is cancelled, a COMMIT succeeds with a warning.
+    if (kind == CommandKind::kCommit && !warning_.empty()) {
+      return fail("a commit may be unreplicated: " + warning_);
+    }
+    if (kind == CommandKind::kStandbyQuery && options_.requires_synchronous_standby &&
+        PQgetlength(result, 0, 0) == 0) {
+      return fail(
+          "synchronous_standby_names is empty; configure a synchronous standby, or set "
+          "store.require_synchronous_standby to false if the database is replicated by other "
+          "means");
+    }
+    return read_rows(result);
   }
-  if (status == PGRES_PIPELINE_ABORTED) {
-    return Status(StatusCode::kUnavailable, "an earlier statement has failed");
-  }
-  const std::string state = get_error_field(result.get(), PG_DIAG_SQLSTATE);
-  const std::string message = get_error_field(result.get(), PG_DIAG_MESSAGE_PRIMARY);
+  const std::string state = get_error_field(result, PG_DIAG_SQLSTATE);
+  const std::string message = get_error_field(result, PG_DIAG_MESSAGE_PRIMARY);
   // On a deposed primary, commits that never finish keep their locks.
   const bool may_be_deposed = state == "25006" ||  // read_only_sql_transaction
                               state == "55P03";    // lock_not_available
   if (state.empty() || may_be_deposed) {
     return fail(PQerrorMessage(connection_));
   }
-  const bool is_invalid_text = state == "22021";  // character_not_in_repertoire
-  const bool lacks_table = state == "42P01";      // undefined_table
-  return make_error(is_invalid_text ? StatusCode::kInvalidArgument : StatusCode::kUnavailable,
-                    "the store at {}: {}{}", server_, message,
+  if (state == "26000" || state == "42P05") {  // An unknown or a duplicate prepared statement.
+    return fail(message + "; a connection pooler must support protocol-level prepared statements");
+  }
+  const bool lacks_table = state == "42P01";  // undefined_table
+  return make_error(classify_error(state), "the store at {}: {}{}", server_, message,
                     lacks_table ? "; run `tickwire store init` if this is the right database" : "");
 }
 

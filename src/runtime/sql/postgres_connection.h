@@ -5,16 +5,18 @@
 #include "runtime/sql/postgres_url.h"
 #include "runtime/system/system.h"
 #include "store/sql_connection.h"
+#include "store/store.h"
 
 struct pg_conn;
+struct pg_result;
 
 namespace tickwire {
 
 // For a connection attempt, and for each wait in which no byte is sent or received.
-inline constexpr Duration kPostgresTimeout = 2s;
+inline constexpr Duration kPostgresTimeout = kStoreSilenceTimeout;
 
 struct PostgresConnectionOptions {
-  bool requires_synchronous_standby = false;  // Checked by each `begin_transaction`.
+  bool requires_synchronous_standby = false;  // Checked before and after each transaction.
   Duration timeout = kPostgresTimeout;
   int interrupt_descriptor = -1;  // While it is readable, every wait fails.
 };
@@ -29,25 +31,42 @@ class PostgresConnection final : public SqlConnection {
 
   [[nodiscard]] SqlDialect get_dialect() const override { return SqlDialect::kPostgresql; }
   [[nodiscard]] bool is_broken() const override { return !failure_.is_ok(); }
+  void reject_server(const Status& cause) override { failure_ = cause; }
   Status begin_transaction() override;
-  Result<SqlResult> execute(const std::string& sql,
-                            std::span<const SqlParameter> parameters) override;
   Status enqueue(const std::string& sql, std::span<const SqlParameter> parameters) override;
+  Status enqueue_commit() override;
+  Result<std::vector<SqlResult>> flush() override;
   // Runs statements without parameters. Returns the first value of the last one as text, or "".
   Result<std::string> query_text(const std::string& sql);
 
  private:
+  using ResultPointer = std::unique_ptr<pg_result, void (*)(pg_result*)>;
+  enum class CommandKind : std::uint8_t {
+    kStatement,  // This and kCommit have a result in `flush`.
+    kCommit,
+    kBegin,
+    kStandbyQuery,  // Its first column is synchronous_standby_names.
+    kPreparation,
+    kSynchronization,
+  };
+  struct Command {
+    CommandKind kind = CommandKind::kStatement;
+    std::string prepared_sql{};
+  };
+
   PostgresConnection(std::string server, const PostgresConnectionOptions& options)
       : server_(std::move(server)), options_(options) {}
 
-  // Adds a statement to the pipeline, after flushing that if necessary.
-  Status send_statement(const std::string& sql, std::span<const SqlParameter> parameters);
-  // Runs the statements of the pipeline. Returns the rows of the last one, or the first error.
-  Result<SqlResult> flush_pipeline();
-  // Returns the statement's name.
-  Result<std::string> prepare_statement(const std::string& sql, std::span<const unsigned> types);
+  // Adds a statement to the pipeline, without waiting for a result.
+  Status send_statement(CommandKind kind, const std::string& sql,
+                        std::span<const SqlParameter> parameters = {});
+  // Ends the pipeline's segment unless `byte_count` further bytes fit in it.
+  Status reserve_segment_bytes(std::size_t byte_count);
+  Status send_synchronization();
   Status wait_for_socket(short events);
-  Result<SqlResult> receive_result(bool is_sent);
+  Status receive_input(short events);
+  Result<ResultPointer> receive_result();
+  Result<SqlResult> convert_result(CommandKind kind, pg_result* result);
   // Marks the connection as unusable, and returns the error.
   Status fail(std::string_view cause);
 
@@ -56,9 +75,8 @@ class PostgresConnection final : public SqlConnection {
   pg_conn* connection_ = nullptr;
   std::string warning_;  // The last one of the current pipeline.
   Status failure_;
-  std::size_t pipelined_count_ = 0;  // Statements whose results have not been read.
-  std::size_t pipelined_bytes_ = 0;
-  std::optional<std::size_t> settings_index_;           // Of the statement that names the standbys.
+  std::vector<Command> commands_;                       // Those whose results have not been read.
+  std::size_t segment_bytes_ = 0;                       // Since the last synchronization point.
   std::map<std::string, std::string> statement_names_;  // By their SQL.
 };
 

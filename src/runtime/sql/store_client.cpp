@@ -1,8 +1,8 @@
 #include "runtime/sql/store_client.h"
 
 #include <condition_variable>
-#include <deque>
 #include <future>
+#include <list>
 #include <mutex>
 #include <thread>
 
@@ -12,12 +12,6 @@
 #include "store/sql_store.h"
 
 namespace tickwire {
-namespace {
-
-// A request is not started later than this, because its sender is about to time out.
-constexpr Duration kMaxQueueTime = 2500ms;
-
-}  // namespace
 
 class StoreClient::Implementation {
  public:
@@ -30,6 +24,7 @@ class StoreClient::Implementation {
     for (int count = find_sqlite_path(options_.url) ? 1 : 2; count > 0; --count) {
       threads_.emplace_back([this] { run_requests(); });
     }
+    threads_.emplace_back([this] { expire_requests(); });
   }
 
   ~Implementation() {
@@ -38,32 +33,78 @@ class StoreClient::Implementation {
       is_stopping_ = true;
     }
     queue_changed_.notify_all();
+    deadline_changed_.notify_all();
     interrupt_.notify();
     for (std::thread& thread : threads_) {
       thread.join();
     }
   }
 
-  void submit(StoreRequest request, Callback callback) {
+  void submit(StoreRequest request, Callback callback, Duration max_queue_time) {
     const std::scoped_lock lock(mutex_);
-    queue_.push_back({std::move(request), std::move(callback), read_monotonic_clock()});
+    if (max_queue_time == 0s) {
+      if (queue_.size() >= idle_thread_count_) {
+        return;
+      }
+      max_queue_time = kMaxStoreQueueTime;
+    }
+    const TimePoint now = read_monotonic_clock();
+    queue_.push_back({std::move(request), std::move(callback), now, now + max_queue_time});
     queue_changed_.notify_one();
+    if (queue_.back().start_deadline < next_deadline_) {
+      next_deadline_ = queue_.back().start_deadline;
+      deadline_changed_.notify_one();
+    }
   }
 
  private:
+  static constexpr Duration kExpiryInterval = 20ms;  // Bounds the cost of scanning a long queue.
+
   struct Task {
     StoreRequest request;
     Callback callback;
     TimePoint submit_time;
-
-    [[nodiscard]] bool has_expired() const {
-      return read_monotonic_clock() > submit_time + kMaxQueueTime;
-    }
+    TimePoint start_deadline;
   };
+
+  // On its own thread, because the others can be blocked by a slow link or a stalled disk.
+  void expire_requests() {
+    set_thread_name("store-queue");
+    std::unique_lock lock(mutex_);
+    while (!is_stopping_) {
+      const TimePoint now = read_monotonic_clock();
+      if (now < next_deadline_) {
+        deadline_changed_.wait_for(lock, std::min<Duration>(next_deadline_ - now, 1h));
+        continue;
+      }
+      std::list<Task> expired_tasks;
+      next_deadline_ = kNever;
+      for (auto task = queue_.begin(); task != queue_.end();) {
+        if (task->start_deadline <= now) {
+          expired_tasks.splice(expired_tasks.end(), queue_, task++);
+        } else {
+          next_deadline_ =
+              std::min(next_deadline_, std::max(task++->start_deadline, now + kExpiryInterval));
+        }
+      }
+      const Status last_status = last_status_;
+      lock.unlock();
+      for (const Task& task : expired_tasks) {
+        finish_task(task,
+                    make_error(StatusCode::kUnavailable,
+                               "a request waited over {} ms for a connection to the store{}{}",
+                               (task.start_deadline - task.submit_time) / 1ms,
+                               last_status.is_ok() ? "" : ": ", last_status.get_message()));
+      }
+      lock.lock();
+    }
+  }
 
   std::optional<Task> wait_for_task() {
     std::unique_lock lock(mutex_);
+    ++idle_thread_count_;
     queue_changed_.wait(lock, [&] { return is_stopping_ || !queue_.empty(); });
+    --idle_thread_count_;
     if (is_stopping_) {
       return std::nullopt;
     }
@@ -74,24 +115,30 @@ class StoreClient::Implementation {
 
   void run_requests() {
     set_thread_name("store");
-    StoreConnector connector(options_, interrupt_.get_descriptor());
-    Status last_status;
+    StoreConnector connector(options_, interrupt_.get_descriptor(),
+                             [this](SqlConnection& connection) {
+                               SqlTransaction transaction(connection);
+                               read_cluster_row(transaction, {options_.cluster_name, store_id_});
+                               return transaction.get_status();
+                             });
     while (const std::optional<Task> task = wait_for_task()) {
-      Result<StoreResponse> response = make_error(
-          StatusCode::kUnavailable, "a request waited over {} ms for a connection to the store{}{}",
-          kMaxQueueTime / 1ms, last_status.is_ok() ? "" : ": ", last_status.get_message());
-      if (!task->has_expired()) {
-        response = execute_task(connector, *task);
-        last_status = get_outage_status(response);
+      Result<StoreResponse> response = execute_task(connector, *task);
+      {
+        const std::scoped_lock lock(mutex_);
+        last_status_ = get_outage_status(response);
       }
-      if (is_stopping_) {
-        return;
-      }
-      if (observer_) {
-        observer_(get_outage_status(response), read_monotonic_clock() - task->submit_time);
-      }
-      task->callback(std::move(response));
+      finish_task(*task, std::move(response));
     }
+  }
+
+  void finish_task(const Task& task, Result<StoreResponse> response) {
+    if (is_stopping_) {
+      return;
+    }
+    if (observer_) {
+      observer_(get_outage_status(response), read_monotonic_clock() - task.submit_time);
+    }
+    task.callback(std::move(response));
   }
 
   static Status get_outage_status(const Result<StoreResponse>& response) {
@@ -117,7 +164,8 @@ class StoreClient::Implementation {
     // The server may have closed an idle connection.
     const bool was_connected = connector.is_connected();
     Result<StoreResponse> response = execute_once();
-    if (was_connected && !connector.is_connected() && !task.has_expired() && !is_stopping_) {
+    if (was_connected && !connector.is_connected() &&
+        read_monotonic_clock() < task.start_deadline && !is_stopping_) {
       response = execute_once();
     }
     if (load_faults(faults_).blocks_cluster_input) {
@@ -144,7 +192,11 @@ class StoreClient::Implementation {
   WakeupEvent interrupt_;
   std::mutex mutex_;
   std::condition_variable queue_changed_;
-  std::deque<Task> queue_;
+  std::condition_variable deadline_changed_;
+  std::list<Task> queue_;
+  std::size_t idle_thread_count_ = 0;
+  TimePoint next_deadline_ = kNever;  // At which `expire_requests` scans `queue_`.
+  Status last_status_;                // Of the last request that has run.
   std::atomic<bool> is_stopping_ = false;
   std::vector<std::thread> threads_;
 };
@@ -156,8 +208,8 @@ StoreClient::StoreClient(StoreOptions options, Observer observer, const FaultInj
 
 StoreClient::~StoreClient() = default;
 
-void StoreClient::submit(StoreRequest request, Callback callback) {
-  implementation_->submit(std::move(request), std::move(callback));
+void StoreClient::submit(StoreRequest request, Callback callback, Duration max_queue_time) {
+  implementation_->submit(std::move(request), std::move(callback), max_queue_time);
 }
 
 Result<StoreResponse> StoreClient::execute(StoreRequest request) {

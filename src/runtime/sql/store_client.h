@@ -28,8 +28,11 @@ class StoreClient {
   // Interrupts the requests in progress. No callback runs afterwards.
   ~StoreClient();
 
-  // Calls `callback` once, on one of the client's threads.
-  void submit(StoreRequest request, Callback callback);
+  // Calls `callback` once, on one of the client's threads. The request fails without running if no
+  // connection becomes free within `max_queue_time`. Once it runs, only its connection fails it.
+  // With 0, the request and its callback are dropped unless a connection is idle.
+  void submit(StoreRequest request, Callback callback,
+              Duration max_queue_time = kMaxStoreQueueTime);
   // Blocks until the response arrives.
   Result<StoreResponse> execute(StoreRequest request);
 

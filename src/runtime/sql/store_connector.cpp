@@ -34,7 +34,7 @@ Status initialize_schema(SqlConnection& connection, const StoreOptions& options)
 }
 
 Result<SqlConnection*> StoreConnector::connect() {
-  if (is_connected()) {
+  if (is_connected() && !has_host_moved()) {
     return connection_.get();
   }
   connection_.reset();
@@ -85,9 +85,9 @@ StoreConnector::Connection StoreConnector::find_primary() {
 StoreConnector::Connection StoreConnector::connect_to_server(PostgresSettings settings,
                                                              std::size_t first_address_index) {
   const bool is_unix_socket = settings["host"].starts_with('/');
-  const Result<std::vector<std::string>> addresses = is_unix_socket || !settings["hostaddr"].empty()
-                                                         ? std::vector{settings["hostaddr"]}
-                                                         : resolve_host(settings["host"]);
+  host_ = is_unix_socket || !settings["hostaddr"].empty() ? "" : settings["host"];
+  const Result<std::vector<std::string>> addresses =
+      host_.empty() ? std::vector{settings["hostaddr"]} : resolve_host(host_);
   TICKWIRE_RETURN_IF_ERROR(addresses);
   std::vector<std::string> errors;
   while (errors.size() < addresses->size()) {
@@ -95,12 +95,24 @@ StoreConnector::Connection StoreConnector::connect_to_server(PostgresSettings se
     auto connection = PostgresConnection::connect(
         settings, {.requires_synchronous_standby = options_.requires_synchronous_standby,
                    .interrupt_descriptor = interrupt_descriptor_});
-    if (connection.is_ok()) {
+    const Status status =
+        connection.is_ok() && check_server_ ? check_server_(**connection) : connection.get_status();
+    if (status.is_ok()) {
+      address_ = settings["hostaddr"];
       return {*std::move(connection)};
     }
-    errors.push_back(connection.get_status().get_message());
+    errors.push_back(status.get_message());
   }
   return make_error(StatusCode::kUnavailable, "{}", fmt::join(errors, "; "));
+}
+
+// A restored copy of the store has the same id, so only the name tells which server to use.
+bool StoreConnector::has_host_moved() {
+  if (host_.empty()) {
+    return false;
+  }
+  const Result<std::vector<std::string>> addresses = resolve_host(host_);
+  return addresses.is_ok() && std::ranges::count(*addresses, address_) == 0;
 }
 
 Result<std::vector<std::string>> StoreConnector::resolve_host(const std::string& host) {

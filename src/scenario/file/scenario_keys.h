@@ -91,6 +91,7 @@ void visit_keys(auto& visitor, SimulationSection& simulation) {
   visitor.visit_number("clock_drift_ppm", simulation.clock_drift_ppm, 0, 100'000);
   visitor.visit_number("store_request_rate", simulation.store_request_rate, 1, 7700);
   visitor.visit_number("store_delay_ms", simulation.store_delay_ms, 0, 180);
+  visitor.visit_number("store_round_trip_ms", simulation.store_round_trip_ms, 0, 200);
   visitor.visit_number("store_timeout_percent", simulation.store_timeout_percent, 0, 50);
   visitor.visit_choice("game_variant", simulation.game_variant, kGameVariantNames);
   visitor.visit_number("private_state_kib", simulation.private_state_kib, 0, 2048);

@@ -34,8 +34,10 @@ void InvariantMonitor::handle_store_request(int node_index, const StoreRequest& 
     for (const MatchReport& report : batch->reports) {
       check_report(node_index, report);
     }
-  } else if (const auto* const upload = std::get_if<StoreUploadCopy>(&request)) {
-    check_report(node_index, upload->report);
+  } else if (const auto* const copies = std::get_if<StoreUploadCopies>(&request)) {
+    for (const StoreUploadCopy& upload : copies->uploads) {
+      check_report(node_index, upload.report);
+    }
   }
 }
 

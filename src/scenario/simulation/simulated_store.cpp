@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "node/services/store_dispatcher.h"
 #include "scenario/simulation/machine_clock.h"
 #include "scenario/simulation/random_duration.h"
 
@@ -16,7 +15,10 @@ constexpr Duration kMaxLegTime = 4ms;
 constexpr Duration kMinPromotionTime = 1s;
 constexpr Duration kMaxPromotionTime = 3s;
 constexpr Duration kMinLateCommitDelay = 200ms;
-constexpr Duration kMaxLateCommitDelay = kStoreResponseTimeout + 1s;
+constexpr Duration kMaxLateCommitDelay = kStoreSilenceTimeout + 2s;
+constexpr int kConnectionsPerNode = 2;
+
+Status make_timeout_error() { return {StatusCode::kUnavailable, "the store did not answer"}; }
 
 Status make_connection_error() {
   return {StatusCode::kUnavailable, "the store has closed or refused the connection"};
@@ -31,12 +33,14 @@ SimulatedStore::SimulatedStore(EventQueue& queue, int member_count,
       service_time_(from_seconds(1 / conditions.store_request_rate)),
       timeout_share_(conditions.store_timeout_percent / 100),
       max_leg_time_(kMaxLegTime + from_milliseconds(conditions.store_delay_ms / 2)),
+      round_trip_time_(from_milliseconds(conditions.store_round_trip_ms)),
       data_([&queue] { return to_wall_time(queue.get_time()); }, /*store_id=*/seed | 1),
       members_(static_cast<std::size_t>(member_count), StoreMemberState::kRunning),
       promotion_timer_(queue, [this] { promote_standby(); }) {}
 
 void SimulatedStore::submit_request(int node_index, StoreRequest request, TimePoint send_time,
-                                    Callback callback, std::shared_ptr<std::uint64_t> store_id) {
+                                    Callback callback, std::shared_ptr<std::uint64_t> store_id,
+                                    Duration max_queue_time) {
   ++attempt_count_;
   if (observer_) {
     observer_(request);
@@ -51,13 +55,63 @@ void SimulatedStore::submit_request(int node_index, StoreRequest request, TimePo
       fault.request_delay += draw_duration(random_, kMinLateCommitDelay, kMaxLateCommitDelay);
     }
   }
-  if (!fault.drops_request) {
-    const auto attempt = std::make_shared<Attempt>(
-        Attempt{.request = std::move(request),
-                .store_id = std::move(store_id),
-                .response_delay = fault.response_delay,
-                .callback = fault.drops_response ? Callback() : std::move(callback)});
-    queue_.post(send_time + fault.request_delay, [this, attempt] { receive_attempt(attempt); });
+  const auto attempt = std::make_shared<Attempt>(
+      Attempt{node_index, std::move(request), std::move(store_id), fault, std::move(callback)});
+  if (round_trip_time_ == 0s) {
+    start_attempt(attempt, send_time);
+    return;
+  }
+  Client& client = clients_[node_index];
+  if (max_queue_time == 0s &&
+      client.busy_connection_count + std::ssize(client.queue) >= kConnectionsPerNode) {
+    return;
+  }
+  client.queue.push_back(attempt);
+  queue_.post(send_time, [this, node_index] { start_queued_attempts(node_index); });
+  queue_.post(send_time + max_queue_time, [this, attempt] {
+    if (std::erase(clients_[attempt->node_index].queue, attempt) > 0) {
+      finish_attempt(*attempt,
+                     Status(StatusCode::kUnavailable, "no connection to the store became free"));
+    }
+  });
+}
+
+void SimulatedStore::time_out_request(Callback callback) {
+  queue_.post(queue_.get_time() + kStoreSilenceTimeout,
+              [callback = std::move(callback)] { callback(make_timeout_error()); });
+}
+
+void SimulatedStore::start_queued_attempts(int node_index) {
+  Client& client = clients_[node_index];
+  for (; client.busy_connection_count < kConnectionsPerNode && !client.queue.empty();
+       client.queue.pop_front()) {
+    ++client.busy_connection_count;
+    client.queue.front()->has_connection = true;
+    start_attempt(client.queue.front(), queue_.get_time());
+  }
+}
+
+void SimulatedStore::start_attempt(const AttemptPointer& attempt, TimePoint time) {
+  if (!attempt->fault.drops_request) {
+    queue_.post(time + attempt->fault.request_delay + round_trip_time_,
+                [this, attempt] { receive_attempt(attempt); });
+  }
+  queue_.post(time + kStoreSilenceTimeout, [this, attempt] {
+    // Round trips are not silence.
+    if (attempt->callback) {
+      queue_.post(queue_.get_time() + attempt->extra_round_trip_time,
+                  [this, attempt] { finish_attempt(*attempt, make_timeout_error()); });
+    }
+  });
+}
+
+void SimulatedStore::finish_attempt(Attempt& attempt, Result<StoreResponse> response) {
+  if (std::exchange(attempt.has_connection, false)) {
+    --clients_[attempt.node_index].busy_connection_count;
+    start_queued_attempts(attempt.node_index);
+  }
+  if (const Callback callback = std::exchange(attempt.callback, {})) {
+    callback(std::move(response));
   }
 }
 
@@ -93,6 +147,8 @@ void SimulatedStore::receive_attempt(const AttemptPointer& attempt) {
 
 void SimulatedStore::execute_attempt(const AttemptPointer& attempt) {
   Result<StoreResponse> response = data_.execute(attempt->request, *attempt->store_id);
+  attempt->extra_round_trip_time =
+      round_trip_time_ * static_cast<std::int64_t>(data_.get_round_trip_count() - 1);
   // A leader that has failed since it received the request leaves it committed and unconfirmed.
   if (get_leader_state() == StoreMemberState::kKilled) {
     answer_attempt(attempt, make_connection_error());
@@ -102,11 +158,11 @@ void SimulatedStore::execute_attempt(const AttemptPointer& attempt) {
 }
 
 void SimulatedStore::answer_attempt(const AttemptPointer& attempt, Result<StoreResponse> response) {
-  if (attempt->callback) {
-    queue_.post(queue_.get_time() + attempt->response_delay +
+  if (!attempt->fault.drops_response) {
+    queue_.post(queue_.get_time() + attempt->fault.response_delay + attempt->extra_round_trip_time +
                     draw_duration(random_, kMinLegTime, max_leg_time_),
-                [attempt, response = std::move(response)]() mutable {
-                  attempt->callback(std::move(response));
+                [this, attempt, response = std::move(response)]() mutable {
+                  finish_attempt(*attempt, std::move(response));
                 });
   }
 }

@@ -2,7 +2,9 @@
 // The production queries run on an in-memory database.
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -29,9 +31,14 @@ class SimulatedStore {
   SimulatedStore(EventQueue& queue, int member_count, const SimulationSection& conditions,
                  std::uint64_t seed);
 
-  // Calls `callback` at most once, later. `store_id` is as in `execute_sql_request`.
+  // Calls `callback` once, later, as StoreClient does. `store_id` is as in `execute_sql_request`.
   void submit_request(int node_index, StoreRequest request, TimePoint send_time, Callback callback,
-                      std::shared_ptr<std::uint64_t> store_id = std::make_shared<std::uint64_t>());
+                      std::shared_ptr<std::uint64_t> store_id = std::make_shared<std::uint64_t>(),
+                      Duration max_queue_time = kMaxStoreQueueTime);
+  // For a request or a response that the network has dropped.
+  void time_out_request(Callback callback);
+  // Each round trip of a request takes `time`, in which it occupies one of its node's connections.
+  void set_round_trip_time(Duration time) { round_trip_time_ = time; }
 
   // A commit needs the leader and a majority of the members.
   void set_member_state(int member_index, StoreMemberState state);
@@ -49,13 +56,23 @@ class SimulatedStore {
 
  private:
   struct Attempt {
+    int node_index = 0;
     StoreRequest request;
     std::shared_ptr<std::uint64_t> store_id;
-    Duration response_delay{};
-    Callback callback;  // Empty if the response is lost.
+    StoreRequestFault fault;
+    Callback callback;                 // Empty once it has been called.
+    Duration extra_round_trip_time{};  // Of all but the first. Known once the request has run.
+    bool has_connection = false;
   };
   using AttemptPointer = std::shared_ptr<Attempt>;
+  struct Client {
+    std::deque<AttemptPointer> queue;
+    int busy_connection_count = 0;
+  };
 
+  void start_queued_attempts(int node_index);
+  void start_attempt(const AttemptPointer& attempt, TimePoint time);
+  void finish_attempt(Attempt& attempt, Result<StoreResponse> response);
   void receive_attempt(const AttemptPointer& attempt);
   void execute_attempt(const AttemptPointer& attempt);
   void answer_attempt(const AttemptPointer& attempt, Result<StoreResponse> response);
@@ -69,6 +86,8 @@ class SimulatedStore {
   Duration service_time_;  // Requests queue for this; the rest of their latency overlaps.
   double timeout_share_;
   Duration max_leg_time_;
+  Duration round_trip_time_;
+  std::map<int, Client> clients_;  // By node index. Used only with a round-trip time.
   MemoryStore data_;
   std::vector<StoreMemberState> members_;
   int leader_index_ = 0;

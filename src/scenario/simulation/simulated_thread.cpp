@@ -141,29 +141,43 @@ WallTime SimulatedThread<Service, Io>::get_wall_time() {
 
 template <class Service, class Io>
 void SimulatedThread<Service, Io>::submit_store_request(std::uint64_t request_id,
-                                                        StoreRequest request) {
+                                                        StoreRequest request,
+                                                        Duration max_queue_time) {
   const NodeConditions& conditions = process_.conditions;
-  if (conditions.blocks_cluster_output || conditions.is_partitioned || conditions.blocks_store) {
-    return;
-  }
+  const bool is_blocked =
+      conditions.blocks_cluster_output || conditions.is_partitioned || conditions.blocks_store;
   const auto respond = [this, lifetime = std::weak_ptr(lifetime_),
                         request_id](Result<StoreResponse> response) {
-    if (!lifetime.expired() && !process_.conditions.blocks_cluster_input) {
-      if (FileSystem*& files = process_.unwritten_store_id_files;
-          files != nullptr && response.is_ok() &&
-          write_store_id_file(*files, *process_.store_id).is_ok()) {
-        files = nullptr;
-      }
-      post_message(
-          [request_id, response = std::move(response)](Service& service, TimePoint now) mutable {
-            service.handle_store_response(request_id, std::move(response), now);
-          });
+    if (lifetime.expired()) {
+      return;
+    }
+    if (FileSystem*& files = process_.unwritten_store_id_files;
+        files != nullptr && response.is_ok() &&
+        write_store_id_file(*files, *process_.store_id).is_ok()) {
+      files = nullptr;
+    }
+    post_message(
+        [request_id, response = std::move(response)](Service& service, TimePoint now) mutable {
+          service.handle_store_response(request_id, std::move(response), now);
+        });
+  };
+  const auto receive = [this, lifetime = std::weak_ptr(lifetime_),
+                        respond](Result<StoreResponse> response) {
+    if (!lifetime.expired() && process_.conditions.blocks_cluster_input &&
+        response.get_status().get_code() != StatusCode::kUnavailable) {
+      environment_.store.time_out_request(respond);
+    } else {
+      respond(std::move(response));
     }
   };
-  apply_effect([this, request = std::move(request), respond, time = cpu_time_]() mutable {
+  apply_effect([=, this, request = std::move(request), time = cpu_time_]() mutable {
+    if (is_blocked) {
+      environment_.store.time_out_request(respond);
+      return;
+    }
     environment_.monitor.handle_store_request(process_.node_index, request);
-    environment_.store.submit_request(process_.node_index, std::move(request), time, respond,
-                                      process_.store_id);
+    environment_.store.submit_request(process_.node_index, std::move(request), time, receive,
+                                      process_.store_id, max_queue_time);
   });
 }
 

@@ -87,7 +87,8 @@ class SimulatedThread : protected Io, private BatchTask {
   EntropySource& get_entropy() override { return entropy_; }
   WallTime get_wall_time() override;
   TimePoint read_clock() override { return get_local_time(); }
-  void submit_store_request(std::uint64_t request_id, StoreRequest request) override;
+  void submit_store_request(std::uint64_t request_id, StoreRequest request,
+                            Duration max_queue_time) override;
   void submit_archive_task(std::uint64_t task_id, ArchiveTask task) override;
   void send_local_message(std::size_t destination_index, LocalMessage message) override;
   void report_event(const NodeEvent& event) override;

@@ -1,0 +1,78 @@
+// Backlogs of results with a store that is far away, or that fails for one match.
+#include "node/upload_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class DistantStoreTest : public UploadTest {
+ protected:
+  // The store has the rows of the matches, and none of their events.
+  void create_backlog(int match_count) {
+    start_cluster({.cluster = {.node_count = 3}});
+    block_uploads();
+    for (int index = 0; index < match_count; ++index) {
+      const std::string match_id = fmt::format("m{}", index);
+      create_match(match_id);
+      call<AppliedTick>(SendCommandRequest{match_id, make_event_storm_command(3)});
+      cluster->run_for(100ms);
+      call<AppliedTick>(EndMatchRequest{match_id});
+    }
+    ASSERT_EQ(count_complete_results(match_count), 0);
+  }
+
+  int count_complete_results(int match_count) {
+    int count = 0;
+    for (int index = 0; index < match_count; ++index) {
+      count += has_complete_result(fmt::format("m{}", index)) ? 1 : 0;
+    }
+    return count;
+  }
+};
+
+TEST_F(DistantStoreTest, BacklogIsUploadedAndReadAtARoundTripOf100Ms) {
+  constexpr int kMatchCount = 300;
+  create_backlog(kMatchCount);
+  cluster->get_store().set_round_trip_time(100ms);
+  cluster->get_store().set_interceptor({});
+  cluster->run_for(30s);
+  EXPECT_EQ(count_complete_results(kMatchCount), kMatchCount);
+
+  ReadCompletionsRequest request;
+  for (int page_index = 0; page_index < kMatchCount / 100; ++page_index) {
+    const auto page = call<CompletionPage>(request);
+    EXPECT_EQ(page.completions.size(), 100);
+    request.cursor = page.next_cursor;
+  }
+  EXPECT_THAT(drain_node(cluster->get_node(0), 30s), is_success());
+}
+
+TEST_F(DistantStoreTest, MatchWhoseRequestsTimeOutBlocksNoOther) {
+  constexpr int kMatchCount = 20;
+  create_backlog(kMatchCount);
+  cluster->get_store().set_interceptor([](int /*node_index*/, const StoreRequest& request) {
+    const auto is_blocked = [](const MatchReport& report) { return report.match_id == "m7"; };
+    const auto* const batch = std::get_if<StoreReportMatches>(&request);
+    const auto* const copies = std::get_if<StoreUploadCopies>(&request);
+    return StoreRequestFault{
+        .drops_request = (batch != nullptr && std::ranges::any_of(batch->reports, is_blocked)) ||
+                         (copies != nullptr && std::ranges::any_of(copies->uploads, is_blocked,
+                                                                   &StoreUploadCopy::report))};
+  });
+  cluster->run_for(60s);
+  EXPECT_EQ(count_complete_results(kMatchCount), kMatchCount - 1);
+}
+
+TEST_F(DistantStoreTest, NodeDeletesAllPagesOfALargeAcknowledgedResult) {
+  play_match();
+  emit_storms(30);
+  call<AppliedTick>(EndMatchRequest{"m"});
+  cluster->run_for(5s);
+  ASSERT_GT(get_store_data().execute(StoreGetMatch{"m"})->result.event_count,
+            2 * kMaxDeletedEventsPerRequest);
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  cluster->run_for(1s);
+  EXPECT_EQ(get_store_data().count_event_pages(), 0);
+}
+
+}  // namespace
+}  // namespace tickwire::test
