@@ -62,6 +62,43 @@ TEST_F(WaitingRequestTest, FeedAnswersSoonAfterTheEndWithTheResult) {
   EXPECT_NEAR(to_seconds(cluster->get_time() - start_time), 3, 0.05);
 }
 
+TEST_F(WaitingRequestTest, FeedOmitsAResultThatWasAcknowledgedBeforeTheRequest) {
+  call<AppliedTick>(EndMatchRequest{"m"});
+  cluster->run_for(1s);
+  cluster->get_store().set_interceptor([](int /*node_index*/, const StoreRequest& request) {
+    return StoreRequestFault{
+        .response_delay = std::holds_alternative<StoreReadCompletions>(request) ? 500ms : 0ms};
+  });
+  submit_requests(ReadCompletionsRequest{.wait_time = 2s});
+  cluster->run_for(100ms);
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  submit_requests(ReadCompletionsRequest{.wait_time = 2s});
+  EXPECT_THAT(wait_for_page<CompletionPage>(5s, 2).completions, IsEmpty());
+}
+
+TEST_F(WaitingRequestTest, CopiesOfOneFeedPageAreBoundedInBytes) {
+  constexpr std::size_t kRequestCount = 200;
+  MatchConfig record;
+  record.phase = MatchPhase::kEnded;
+  record.primary.id = 1;
+  const ResultCopy copy{.replica_id = 1, .is_over = true, .result = std::string(32768, 'x')};
+  submit_requests(ReadCompletionsRequest{.wait_time = 30s}, kRequestCount);
+  cluster->run_for(1s);
+  for (record.incarnation = 1; record.incarnation <= 32; ++record.incarnation) {
+    const MatchReport report{fmt::format("r{}", record.incarnation), 2, record, {}, false, {copy}};
+    ASSERT_TRUE(cluster->get_store().get_data().execute(StoreReportMatches{{report}}).is_ok());
+  }
+  cluster->run_for(1s);
+  ASSERT_EQ(responses.size(), kRequestCount);
+  const auto count_responses = [&](StatusCode code) {
+    return std::ranges::count(responses, code, [](const ControlResponse& response) {
+      return response.status.get_code();
+    });
+  };
+  EXPECT_EQ(count_responses(StatusCode::kOk), 32);
+  EXPECT_EQ(count_responses(StatusCode::kResourceExhausted), kRequestCount - 32);
+}
+
 TEST_F(WaitingRequestTest, FeedReportsAStoreOutageAndContinuesAfterIt) {
   submit_requests(ReadCompletionsRequest{.wait_time = 30s});
   cluster->run_for(1s);

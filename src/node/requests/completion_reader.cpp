@@ -1,6 +1,8 @@
 #include "node/requests/completion_reader.h"
 
+#include "common/error.h"
 #include "node/requests/results.h"
+#include "node/services/response_limits.h"
 
 namespace tickwire {
 namespace {
@@ -12,8 +14,8 @@ constexpr Duration kRefreshInterval = 2s;
 
 }  // namespace
 
-void CompletionReader::Waiter::finish(const Status& status) const {
-  respond(status.is_ok() ? ControlResponse{.body = page} : ControlResponse{status});
+void CompletionReader::Waiter::finish(const Status& status) {
+  respond(status.is_ok() ? ControlResponse{.body = std::move(page)} : ControlResponse{status});
 }
 
 void CompletionReader::handle_request(const ReadCompletionsRequest& request,
@@ -22,21 +24,25 @@ void CompletionReader::handle_request(const ReadCompletionsRequest& request,
                 request.wait_time > 0s ? 0 : ++last_unshared_id_};
   if (waiters_.add_waiter(key, {context_.get_now() + request.wait_time,
                                 std::move(respond),
-                                {.next_cursor = request.cursor}})) {
+                                {.next_cursor = request.cursor},
+                                last_read_number_})) {
     start_read(key);
   }
 }
 
 void CompletionReader::start_read(const Key& key) {
   if (waiters_.has_waiters(key)) {
-    context_.store.submit(StoreReadCompletions{key.cursor, key.includes_acknowledged, key.limit},
-                          std::bind_front(&CompletionReader::handle_page, this, key));
+    context_.store.submit(
+        StoreReadCompletions{key.cursor, key.includes_acknowledged, key.limit},
+        std::bind_front(&CompletionReader::handle_page, this, key, ++last_read_number_),
+        kRequestTimeout);
   } else {
     waiters_.take_group(key);
   }
 }
 
-void CompletionReader::handle_page(const Key& key, const Result<StoredCompletions>& stored) {
+void CompletionReader::handle_page(const Key& key, std::uint64_t read_number,
+                                   const Result<StoredCompletions>& stored) {
   Key next_key = key;
   std::vector<Completion> completions;
   if (stored.is_ok()) {
@@ -50,14 +56,31 @@ void CompletionReader::handle_page(const Key& key, const Result<StoredCompletion
   }
   const bool may_wait = stored.is_ok() ? completions.empty() && !stored->has_restarted
                                        : stored.get_status().get_code() == StatusCode::kUnavailable;
+  const std::size_t page_bytes = serialize(completions).size();
+  std::size_t copied_bytes = 0;
   bool is_new_group = false;
+  bool needs_new_read = false;
   for (auto& [id, waiter] : waiters_.take_group(key)) {
-    waiter.page = {completions, next_key.cursor, stored.is_ok() && stored->has_restarted};
+    // A read that started before the request may show what was acknowledged in between.
+    if (read_number <= waiter.last_stale_read && !completions.empty()) {
+      needs_new_read |= waiters_.return_waiter(key, id, std::move(waiter));
+      continue;
+    }
+    waiter.page = {{}, next_key.cursor, stored.is_ok() && stored->has_restarted};
     if (may_wait && !waiters_.has_expired(waiter)) {
       is_new_group |= waiters_.return_waiter(next_key, id, std::move(waiter));
+    } else if (copied_bytes >= kMaxUnwrittenResponseBytes) {
+      waiter.finish(make_error(StatusCode::kResourceExhausted,
+                               "{} other requests read this page of {} bytes at this node",
+                               copied_bytes / page_bytes, page_bytes));
     } else {
+      waiter.page.completions = completions;
+      copied_bytes += page_bytes;
       waiter.finish(stored.get_status());
     }
+  }
+  if (needs_new_read) {
+    start_read(key);
   }
   if (!is_new_group) {
     return;

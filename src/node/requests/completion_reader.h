@@ -23,19 +23,22 @@ class CompletionReader {
   struct Waiter {
     TimePoint end_time;
     Callback<ControlResponse> respond;
-    CompletionPage page;
+    CompletionPage page;                // Has entries only when the waiter finishes.
+    std::uint64_t last_stale_read = 0;  // The number of the last read before the request.
 
-    void finish(const Status& status) const;
+    void finish(const Status& status);
   };
 
   void start_read(const Key& key);
-  void handle_page(const Key& key, const Result<StoredCompletions>& stored);
+  void handle_page(const Key& key, std::uint64_t read_number,
+                   const Result<StoredCompletions>& stored);
   void poll_head();
   void handle_head(const Result<FeedHead>& head);
 
   ServiceContext& context_;
   WaiterTable<Key, Waiter> waiters_{context_.scheduler};
   std::vector<Key> idle_keys_;  // Of the groups that wait for the head to move.
+  std::uint64_t last_read_number_ = 0;
   std::uint64_t last_unshared_id_ = 0;
   std::optional<FeedCursor> idle_head_;  // At which all idle groups are, if they agree.
   TimePoint refresh_time_;

@@ -120,6 +120,7 @@ MHD_Result queue_response(MHD_Connection* connection, HttpResponse& response) {
   }
   const MHD_Result result = MHD_queue_response(connection, response.status_code, output);
   MHD_destroy_response(output);
+  std::string().swap(response.body);
   return result;
 }
 
@@ -154,11 +155,15 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
     return is_head && !exchange.request.is_body_too_large ? MHD_YES : dispatcher.dispatch(exchange);
   }
 
-  static void handle_completion(void* self, MHD_Connection* /*connection*/, void** context,
+  static void handle_completion(void* self, MHD_Connection* connection, void** context,
                                 MHD_RequestTerminationCode /*code*/) {
     auto& dispatcher = *static_cast<Dispatcher*>(self);
     if (const auto* const exchange = static_cast<Exchange*>(std::exchange(*context, nullptr))) {
       const std::scoped_lock lock(dispatcher.mutex_);
+      if (exchange->response && exchange->response->is_authenticated) {
+        MHD_set_connection_option(connection, MHD_CONNECTION_OPTION_TIMEOUT,
+                                  kAuthenticatedIdleTimeoutSeconds);
+      }
       dispatcher.exchanges_.erase(std::uint64_t{exchange->id});
       dispatcher.exchange_completed_.notify_all();
     }
@@ -256,10 +261,9 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
   }
 
   MHD_Result send_response(Exchange& exchange) {
-    if (exchange.response->is_authenticated) {
-      MHD_set_connection_option(exchange.connection, MHD_CONNECTION_OPTION_TIMEOUT,
-                                kAuthenticatedIdleTimeoutSeconds);
-    }
+    // A client that does not read must not keep the response's memory for long.
+    MHD_set_connection_option(exchange.connection, MHD_CONNECTION_OPTION_TIMEOUT,
+                              kIdleTimeoutSeconds);
     connections_.add_connection(get_socket(exchange.connection), get_source_ip(exchange.connection),
                                 exchange.response->is_authenticated
                                     ? ConnectionKind::kAuthenticated

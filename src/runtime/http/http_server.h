@@ -35,6 +35,7 @@ struct HttpResponse {
   std::string body;
   // The request had a valid credential, so clients without one cannot displace its connection.
   bool is_authenticated = false;
+  std::shared_ptr<void> reservation{};  // Released when the response is written or abandoned.
 };
 
 // Call it once, from any thread. It does nothing after the server is destroyed.

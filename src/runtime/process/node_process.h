@@ -3,6 +3,7 @@
 #include "runtime/disk/disk_file_system.h"
 #include "runtime/game/fork_server.h"
 #include "runtime/http/api_router.h"
+#include "runtime/http/response_budget.h"
 #include "runtime/process/drain_timer.h"
 #include "runtime/process/node_monitor.h"
 #include "runtime/process/node_threads.h"
@@ -81,6 +82,7 @@ class NodeProcess {
   NodeMonitor monitor_;
   WakeupEvent wakeup_;
   Mailbox<std::function<void()>> tasks_;
+  ResponseBudget response_budget_;
   std::mutex mode_mutex_;  // Makes all threads see the changes of `mode_` in one order.
   std::atomic<NodeMode> mode_ = NodeMode::kServing;
   // Until then, a load balancer that has seen /readyz succeed may still send requests.

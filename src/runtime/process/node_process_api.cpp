@@ -57,8 +57,11 @@ void NodeProcess::add_node_routes() {
 
 void NodeProcess::submit_control_request(ControlRequest request, HttpResponder responder) {
   auto respond = [this, responder = std::move(responder)](ControlResponse response) {
-    tasks_.push([responder, response = std::move(response)] {
-      responder(encode_control_response(response));
+    std::shared_ptr<void> reservation = response_budget_.reserve_bytes(response);
+    tasks_.push([responder, response = std::move(response), reservation = std::move(reservation)] {
+      HttpResponse http_response = encode_control_response(response);
+      http_response.reservation = reservation;
+      responder(std::move(http_response));
     });
     wakeup_.notify();
   };
