@@ -50,7 +50,17 @@ wait_for_jobs() {
 # Real-time tests mostly wait, so they overlap if each has spare cores.
 wait_for_spare_cores() { (($(nproc) >= 24)) || wait_for_jobs; }
 
+# Exits unless the file system of the directory $1 has $2 GiB free.
+require_free_space() {
+  local free_gib
+  free_gib=$(df --output=avail --block-size=1G "$1" | tail -n 1 | tr -d ' ')
+  ((free_gib >= $2)) ||
+    { echo "$1 has $free_gib GiB free, but the tests need $2 GiB there" >&2 && exit 1; }
+}
+
 mkdir -p build/logs
+# All stages together leave about 1 GiB each in build/, and an earlier run's files are reused.
+require_free_space build $((${#stages[@]} + 2 - $(du --summarize --block-size=1G build | cut -f 1)))
 install_packages "${BUILD_PACKAGES[@]}" "${TEST_PACKAGES[@]}"
 install_conda_programs
 trap stop_background_jobs EXIT
@@ -60,6 +70,10 @@ for preset in "${presets[@]}"; do
   print_step "Building $preset"
   cmake --preset "$preset" --log-level=WARNING >/dev/null
   nice cmake --build --preset "$preset"
+  # These files serve only an incremental build, which CI makes of no other preset.
+  if [[ -n ${CI:-} && $preset != release ]]; then
+    find "build/$preset" \( -name '*.pch' -o -name '*.o' -o -name '*.a' \) -delete
+  fi
   start_tests "$preset" --parallel $((($(nproc) + 1) / 2)) --label-exclude end_to_end
 done
 ! has_stage lint || start_job lint nice scripts/lint.sh
@@ -68,6 +82,7 @@ done
 wait_for_jobs
 
 # The remaining tests run in real time. The builds among them use SCHED_IDLE.
+require_free_space "${TMPDIR:-/tmp}" 4
 if has_stage client || has_stage packaging || has_stage viewer || has_stage browser; then
   scripts/build.sh all >/dev/null
 fi

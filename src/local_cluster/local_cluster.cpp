@@ -176,18 +176,15 @@ Status LocalCluster::State::start_new_node(const std::filesystem::path& executab
   TICKWIRE_RETURN_IF_ERROR(link);
 
   std::vector<std::string> arguments{
-      executable,
-      "node",
-      "--name=" + node.name,
-      "--machine=" + node.machine,
-      "--zone=" + node.zone,
+      executable, "node", "--name=" + node.name, "--machine=" + node.machine, "--zone=" + node.zone,
       "--data-directory=" + node.data_directory.string(),
       "--key-directory=" + (options.directory / "keys").string(),
       fmt::format("--threads={}", options.threads_per_node),
       fmt::format("--api-bind=127.0.0.1:{}", api_port),
       fmt::format("--client-bind={}:{}", link->ip, *port + 1),
       fmt::format("--peer-bind=127.0.0.1:{}", *port + 1 + options.threads_per_node),
-      "--store-url=" + store_url};
+      // The nodes share one disk, so a replica that moved for lack of space would gain none.
+      "--journal-min-free-mib=1", "--store-url=" + store_url};
   if (options.client_network == ClientNetwork::kVethWithAfXdp) {
     arguments.push_back("--client-xdp-device=" + link->device);
   }

@@ -221,7 +221,7 @@ TEST_F(AfXdpTest, KilledNodeLeavesNoProgramAndRestarts) {
     const std::filesystem::path log_file = directory->get_path() / std::to_string(run_index);
     const auto node = *ChildProcess::start(
         {{"setpriv", "--bounding-set=-all,+bpf,+net_admin,+net_raw,+ipc_lock", kTestServer, "node",
-          "--standalone", "--threads=2", "--client-xdp-device=" + device,
+          "--standalone", kLowSpaceLimit, "--threads=2", "--client-xdp-device=" + device,
           "--data-directory=" + (directory->get_path() / "data").string()},
          log_file});
     ASSERT_TRUE(
@@ -236,7 +236,7 @@ TEST_F(AfXdpTest, DoctorNamesWhatIsMissing) {
   const auto run_doctor = [&](const std::string& name, const std::string& thread_count,
                               const std::string& capabilities = "+bpf") {
     return run_command({"setpriv", "--bounding-set=" + capabilities, kTestServer, "doctor",
-                        "--standalone", "--client-xdp-device=" + name,
+                        "--standalone", kLowSpaceLimit, "--client-xdp-device=" + name,
                         "--threads=" + thread_count});
   };
   EXPECT_THAT(run_doctor(device, "2").output, testing::HasSubstr("may use AF_XDP"));

@@ -11,19 +11,29 @@ using testing::HasSubstr;
 
 class CommandLineTest : public ClusterTest {
  protected:
-  // Returns the first line of the output as JSON.
+  // Returns the event `node_started` of a node, and the first line of any other command.
   Json start_in_background(std::vector<std::string> arguments) {
+    const std::string marker = arguments.front() == "node" ? "\"node_started\"" : "{";
     std::filesystem::remove(get_path("output"));
     arguments.insert(arguments.begin(), kTestServer);
     process = *ChildProcess::start({std::move(arguments), get_path("output")});
-    EXPECT_TRUE(
-        wait_until([&] { return read_file(get_path("output"))->find('\n') != std::string::npos; }));
-    return Json::parse(split_text(*read_file(get_path("output")), '\n')[0]);
+    Json line;
+    EXPECT_TRUE(wait_until([&] {
+      for (const std::string& text : split_text(*read_file(get_path("output")), '\n')) {
+        if (text.find(marker) != std::string::npos && Json::accept(text)) {
+          line = Json::parse(text);
+          return true;
+        }
+      }
+      return false;
+    }));
+    return line;
   }
 
   [[nodiscard]] std::vector<std::string> get_standalone_arguments() const {
     return {"node",
             "--standalone",
+            kLowSpaceLimit,
             "--data-directory",
             get_path("data"),
             "--api-bind=127.0.0.1:0",
@@ -31,7 +41,7 @@ class CommandLineTest : public ClusterTest {
             "--peer-bind=127.0.0.1:0"};
   }
 
-  // `started` is the first line of the node's output.
+  // `started` is the node's event `node_started`.
   static ControlResponse call_node(const Json& started, const ControlRequest& request) {
     ApiClient client(
         {.credentials = *load_api_credentials(started["key_directory"]), .timeout = kTestTimeout});
@@ -161,20 +171,7 @@ TEST_F(CommandLineTest, StandaloneNodeThatRestartsOnAFullDiskServesItsResults) {
   std::vector<std::string> arguments = get_standalone_arguments();
   arguments.insert(arguments.end(),
                    {"--enable-fault-injection", "--fault-file", get_path("faults")});
-  const auto start_node = [&] {
-    start_in_background(arguments);
-    Json started;
-    std::ignore = wait_until([&] {
-      for (const std::string& line : split_text(*read_file(get_path("output")), '\n')) {
-        if (line.find("node_started") != std::string::npos && Json::accept(line)) {
-          started = Json::parse(line);
-        }
-      }
-      return !started.is_null();
-    });
-    return started;
-  };
-  Json started = start_node();
+  Json started = start_in_background(arguments);
   for (const char* const match_id : {"running", "m"}) {
     ASSERT_TRUE(call_node(started, CreateMatchRequest{{.match_id = match_id, .player_capacity = 1}})
                     .status.is_ok());
@@ -185,7 +182,7 @@ TEST_F(CommandLineTest, StandaloneNodeThatRestartsOnAFullDiskServesItsResults) {
   ASSERT_EQ(process->wait_for_exit(kTestTimeout), 0);
 
   faults->store({.is_disk_full = true});
-  started = start_node();
+  started = start_in_background(arguments);
 
   ASSERT_FALSE(started.is_null());
   EXPECT_TRUE(wait_until([&] { return call_node(started, GetResultRequest{"m"}).status.is_ok(); }));
@@ -247,7 +244,8 @@ TEST_F(CommandLineTest, DoctorPassesOnALocalClusterAndFailsWithoutItsStore) {
                                           "--key-directory",
                                           cluster->get_key_directory(),
                                           "--data-directory",
-                                          get_path("not/created")};
+                                          get_path("not/created"),
+                                          kLowSpaceLimit};
   const CommandResult healthy = run_line("doctor --json", settings);
   ASSERT_THAT(healthy, exits_with(0));
   std::map<std::string, std::string> severities;
@@ -284,7 +282,8 @@ TEST_F(CommandLineTest, DoctorRefusesAStoreThatIsEmptyUnreplicatedOrOfAnotherClu
   const auto postgres = *LocalPostgres::start({.directory = get_path()});
   ASSERT_THAT(run_line("keys generate", {get_path("keys")}), exits_with(0));
   const std::vector<std::string> settings{"--store-url",    postgres->get_url(), "--key-directory",
-                                          get_path("keys"), "--data-directory",  get_path()};
+                                          get_path("keys"), "--data-directory",  get_path(),
+                                          kLowSpaceLimit};
   const std::string doctor = "doctor --store-require-synchronous-standby=false";
 
   EXPECT_THAT(run_line(doctor, settings), exits_with(1, "tickwire store init"));

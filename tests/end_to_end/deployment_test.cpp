@@ -56,7 +56,7 @@ TEST_F(DeploymentTest, ManualCreatesEveryFileOfTheExampleConfigurationAndReaches
   const auto node = *ChildProcess::start(
       {{kTestServer, "node", "--config", config_file, "--threads=1", "--client-bind=127.0.0.1:0",
         "--peer-bind=127.0.0.1:0", fmt::format("--api-bind=127.0.0.1:{}", port), "--data-directory",
-        get_path("data"), "--store-url", url},
+        get_path("data"), "--store-url", url, kLowSpaceLimit},
        get_path("node.log")});
 
   const std::string status_command = get_manual_commands("tickwire status --api-url", "```");

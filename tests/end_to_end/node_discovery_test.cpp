@@ -24,7 +24,7 @@ TEST_F(NodeDiscoveryTest, NodeWithAUsedNameReplacesNoRegistration) {
   };
   const WorkerId original_id = read_worker_id();
   const auto duplicate = *ChildProcess::start(
-      {{kTestServer, "node", "--name", cluster->get_nodes()[0].name, "--threads=1",
+      {{kTestServer, "node", "--name", cluster->get_nodes()[0].name, "--threads=1", kLowSpaceLimit,
         "--api-bind=127.0.0.1:0", "--client-bind=127.0.0.1:0", "--peer-bind=127.0.0.1:0",
         "--data-directory", get_path("data"), "--key-directory", cluster->get_key_directory(),
         "--store-url", cluster->get_store_url(), "--store-require-synchronous-standby=false"},

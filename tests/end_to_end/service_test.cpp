@@ -19,9 +19,9 @@ class ServiceTest : public DirectoryTest {
     const std::string address = to_string(make_loopback_address(*ports.reserve_ports(1)));
     node = *ChildProcess::start(
         {{"env", "RUNTIME_DIRECTORY=" + get_path().string() + ":/run/other", kTestServer, "node",
-          "--standalone", "--threads=1", "--api-bind=" + address, "--client-bind=127.0.0.1:0",
-          "--peer-bind=127.0.0.1:0", "--data-directory", get_path("data"), "--key-directory",
-          get_path("keys")},
+          "--standalone", kLowSpaceLimit, "--threads=1", "--api-bind=" + address,
+          "--client-bind=127.0.0.1:0", "--peer-bind=127.0.0.1:0", "--data-directory",
+          get_path("data"), "--key-directory", get_path("keys")},
          log_file});
     ASSERT_TRUE(wait_until([&] {
       return HttpClient().call({.url = "http://" + address + "/readyz"}).status_code == 200;
@@ -72,7 +72,7 @@ TEST_F(ServiceTest, DoctorAsRootChecksThatTheNodesUserCanReadTheKeys) {
   }
   const auto run_doctor = [&] {
     return run_command({"sh", "-c", R"(cd "$0" && "$@")", get_path(), kTestServer, "doctor",
-                        "--standalone", "--user=nobody", "--key-directory=keys"});
+                        "--standalone", kLowSpaceLimit, "--user=nobody", "--key-directory=keys"});
   };
   EXPECT_THAT(run_doctor().output, testing::HasSubstr("the user nobody can read"));
 

@@ -43,7 +43,7 @@ class TlsTest : public DirectoryTest {
     write_file(
         "node.toml",
         fmt::format(
-            "data_directory = 'data'\nkey_directory = 'keys'\n"
+            "data_directory = 'data'\nkey_directory = 'keys'\njournal.min_free_mib = 1\n"
             "client.bind = '127.0.0.1:0'\npeer.bind = '127.0.0.1:0'\n"
             "[api]\nbind = '127.0.0.1:{}'\ncertificate_file = 'api.pem'\nkey_file = 'api.key'\n"
             "[store]\nurl = '{}'\nrequire_synchronous_standby = false\n",
@@ -105,6 +105,10 @@ TEST_F(TlsTest, DoctorRefusesAnExpiredCertificate) {
   EXPECT_THAT(run_command({kTestServer, "doctor", "--config", get_path("node.toml"),
                            "--api-certificate-file", get_path("expired.pem")}),
               exits_with(1, "api.certificate_file has expired"));
+  EXPECT_THAT(run_command({kTestServer, "doctor", "--config", get_path("node.toml"),
+                           "--client-certificate-file", get_path("expired.pem"),
+                           "--client-key-file", get_path("api.key")}),
+              exits_with(1, "client.certificate_file has expired"));
 }
 
 TEST_F(TlsTest, ConnectionErrorsNameTheSchemeAndTheCaFile) {

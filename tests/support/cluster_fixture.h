@@ -19,6 +19,9 @@ namespace tickwire::test {
 inline constexpr const char* kTestServer = TICKWIRE_BINARY_DIRECTORY "/test_server_1";
 inline constexpr const char* kNextTestServer = TICKWIRE_BINARY_DIRECTORY "/test_server_2";
 
+// For a node or `doctor` in a test that is not about free disk space.
+inline constexpr const char* kLowSpaceLimit = "--journal-min-free-mib=1";
+
 struct CommandResult {
   int exit_status = -1;
   std::string output;  // Standard output and standard error.

@@ -72,20 +72,20 @@ Finding check_addresses(const NodeConfig& config) {
 }
 
 // Checks the first certificate of the chain `pem`.
-Status validate_validity_period(const std::string& pem) {
+Status validate_validity_period(const std::string& pem, const std::string& setting) {
   const std::unique_ptr<BIO, decltype(&BIO_free)> input(
       BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
   const std::unique_ptr<X509, decltype(&X509_free)> certificate(
       PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free);
   if (certificate == nullptr) {
-    return {StatusCode::kInvalidArgument, "api.certificate_file has no PEM certificate"};
+    return {StatusCode::kInvalidArgument, setting + " has no PEM certificate"};
   }
   if (X509_cmp_current_time(X509_get0_notAfter(certificate.get())) < 0) {
-    return {StatusCode::kFailedPrecondition, "api.certificate_file has expired; renew it"};
+    return {StatusCode::kFailedPrecondition, setting + " has expired; renew it"};
   }
   if (X509_cmp_current_time(X509_get0_notBefore(certificate.get())) > 0) {
     return {StatusCode::kFailedPrecondition,
-            "api.certificate_file is not valid yet; check this machine's clock"};
+            setting + " is not valid yet; check this machine's clock"};
   }
   return {};
 }
@@ -100,12 +100,14 @@ Status validate_api_certificate(const NodeConfig& config) {
   TICKWIRE_RETURN_IF_ERROR((*server)->start([](const HttpRequest&, const HttpResponder&) {}));
   const Result<std::string> pem = read_file(config.api_certificate_file);
   TICKWIRE_RETURN_IF_ERROR(pem);
-  return validate_validity_period(*pem);
+  return validate_validity_period(*pem, "api.certificate_file");
 }
 
 Finding check_client_certificate(const NodeConfig& config) {
   const Result<TlsIdentity> tls = load_client_tls_identity(config);
-  const Status status = tls.is_ok() ? validate_validity_period(tls->certificate) : tls.get_status();
+  const Status status = tls.is_ok()
+                            ? validate_validity_period(tls->certificate, "client.certificate_file")
+                            : tls.get_status();
   return status.is_ok() ? Finding{Severity::kOk, "client_certificate",
                                   "client.certificate_file matches client.key_file"}
                         : make_finding("client_certificate", status);
