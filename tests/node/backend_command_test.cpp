@@ -168,6 +168,25 @@ TEST_F(BackendCommandTest, StandbyThatMissedAKickIssuesNoRevokedToken) {
   EXPECT_EQ(connect_with_token(token), DisconnectReason::kNone);
 }
 
+TEST_F(BackendCommandTest, KickThatWaitsForAStandbyDelaysNoLaterRequest) {
+  start_match();
+  join_match({"m", "alice"});
+  get_node(match.standbys.at(0)).set_conditions({.blocks_cluster_input = true});
+  std::vector<std::string> answers;
+  const auto submit_request = [&](ControlRequest request, const std::string& name) {
+    cluster->submit_request(backend_node, std::move(request),
+                            [&, name](const ControlResponse& response) {
+                              EXPECT_TRUE(response.status.is_ok()) << name;
+                              answers.push_back(name);
+                            });
+    cluster->run_for(25ms);
+  };
+  submit_request(KickPlayerRequest{"m", "alice"}, "kick");
+  submit_request(SendCommandRequest{"m", "buy"}, "command");
+  cluster->run_for(3s);
+  EXPECT_THAT(answers, testing::ElementsAre("command", "kick"));
+}
+
 TEST_P(ReplicatedCommandTest, KickByTheGameInvalidatesEarlierTokens) {
   start_match(6, GetParam());
   cluster->run_for(3s);

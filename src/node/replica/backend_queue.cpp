@@ -241,11 +241,14 @@ void BackendQueue::record_failed_tick(Tick tick) {
 }
 
 void BackendQueue::confirm_requests(Tick saved_tick, Tick common_tick) {
-  const auto is_confirmed = [&](const Entry& entry) {
-    return entry.tick <= saved_tick && (!entry.has_kick || entry.tick <= common_tick);
-  };
-  for (; !unsaved_.empty() && is_confirmed(unsaved_.front()); unsaved_.pop_front()) {
-    unsaved_.front().respond({Outcome::kAnswered, std::move(unsaved_.front().response)});
+  // A kick that waits for a lagging standby holds up no request of a later tick.
+  for (auto entry = unsaved_.begin(); entry != unsaved_.end() && entry->tick <= saved_tick;) {
+    if (entry->has_kick && entry->tick > common_tick) {
+      ++entry;
+    } else {
+      entry->respond({Outcome::kAnswered, std::move(entry->response)});
+      entry = unsaved_.erase(entry);
+    }
   }
 }
 
