@@ -150,6 +150,16 @@ TEST_F(TwoPathsTest, EventBacklogSurvivesChangesOfTheMainPathUnderLoss) {
   expect_complete_history(cluster, client);
 }
 
+class LargeWorldTwoPathsTest : public TwoPathsTest {
+ protected:
+  LargeWorldTwoPathsTest() : TwoPathsTest(make_spec(20000)) {}
+};
+
+TEST_F(LargeWorldTwoPathsTest, SnapshotThatTakesASecondArrives) {
+  const LinkOptions link{.rtt_ms = 60, .loss_percent = 0, .downlink_kbit_s = 1000};
+  EXPECT_FALSE(join_client(link, link).views.empty());
+}
+
 class CappedTwoPathsTest : public TwoPathsTest {
  protected:
   static constexpr int kCapKbitS = 400;

@@ -53,8 +53,11 @@ void Session::choose_main_link(TimePoint now) {
   // A standby sends too little to measure either path.
   const bool is_main_unused =
       link_.get_receive_time() < secondary_link_->get_receive_time() - kSecondaryPathTimeout;
+  const LinkState state = get_link_state(now);
+  // A transfer's own queue makes its path look worse, and an exchange would restart it.
+  const bool is_transferring = link_.has_unsent_shards() && state.flow < LinkFlow::kSilent;
   if (!link_.get_address() || (is_main_unused && !context_.is_primary()) ||
-      is_much_worse(get_link_state(now), get_secondary_link_state(now))) {
+      (!is_transferring && is_much_worse(state, get_secondary_link_state(now)))) {
     link_.discard_unsent_shards();
     link_.get_budget().set_event_load(EventLoad::kTail);
     std::swap(link_, *secondary_link_);
