@@ -69,6 +69,12 @@ void BroadcastPublisher::record_saved_tick(Tick saved_tick) {
   }
 }
 
+void BroadcastPublisher::record_abort() {
+  if (!std::exchange(is_aborted_, true)) {
+    context_.messages.send_to_control_plane(AbortedBroadcastMessage{delay_});
+  }
+}
+
 void BroadcastPublisher::copy_view(const World& world) {
   if (unused_worlds_.empty()) {
     open_batch_.views.push_back(world);

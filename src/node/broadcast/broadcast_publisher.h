@@ -22,6 +22,8 @@ class BroadcastPublisher : public std::enable_shared_from_this<BroadcastPublishe
   void record_tick(const Match& match);
   // Sends the control plane each segment that ends by `saved_tick`, once it is encoded.
   void record_saved_tick(Tick saved_tick);
+  // Keeps the node until the segments so far have been released. A second call does nothing.
+  void record_abort();
 
  private:
   struct SegmentEnd {
@@ -51,6 +53,7 @@ class BroadcastPublisher : public std::enable_shared_from_this<BroadcastPublishe
   Tick first_tick_;  // From this one on, no tick was skipped.
   Tick next_tick_;
   Tick saved_tick_ = 0;
+  bool is_aborted_ = false;
   EventSequence next_event_;
   std::vector<Event> events_;  // Of the current segment.
   Batch open_batch_;

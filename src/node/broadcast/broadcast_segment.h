@@ -41,6 +41,12 @@ struct MissingSegmentsMessage {
   BroadcastSegmentIndex end_index = 0;
 };
 
+// From a worker to its control plane: a replica's match is aborted, so no segment is marked as its
+// last.
+struct AbortedBroadcastMessage {
+  Duration delay{};
+};
+
 struct SegmentRequest {
   BroadcastId broadcast;
   std::optional<BroadcastSegmentIndex> index{};  // The default is the newest that is readable.

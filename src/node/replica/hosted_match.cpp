@@ -172,7 +172,8 @@ void HostedMatch::poll_replica() {
     close();
   }
   if (runner_) {
-    runner_->publish_broadcast(replica_.get_saved_tick());
+    runner_->publish_broadcast(replica_.get_saved_tick(),
+                               replica_.get_config().phase == MatchPhase::kAborted);
   }
   quorum_reads_.finish_reads(worker_.get_now());
   select_next_task();

@@ -246,9 +246,12 @@ void MatchRunner::finish_tick() {
   }
 }
 
-void MatchRunner::publish_broadcast(Tick saved_tick) {
+void MatchRunner::publish_broadcast(Tick saved_tick, bool is_aborted) {
   if (broadcast_) {
     broadcast_->record_saved_tick(saved_tick);
+    if (is_aborted) {
+      broadcast_->record_abort();
+    }
   }
 }
 

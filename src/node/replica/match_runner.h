@@ -60,7 +60,7 @@ class MatchRunner {
   Status recover_frame(ByteSpan frame_bytes);
   void fail_match(Status error) { match_->set_error(std::move(error)); }
   // Lets the match's broadcast, if it has one, publish the ticks up to `saved_tick`.
-  void publish_broadcast(Tick saved_tick);
+  void publish_broadcast(Tick saved_tick, bool is_aborted);
   // True if applying a frame of the last frame's kind runs the game.
   [[nodiscard]] bool is_simulating() const;
 

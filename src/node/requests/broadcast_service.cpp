@@ -23,6 +23,11 @@ BroadcastService::BroadcastService(ServiceContext& context, MatchLocator& locato
     : context_(context), fetcher_(context, locator, store_) {
   context_.messages.subscribe<SavedSegmentMessage>(
       std::bind_front(&BroadcastService::handle_saved_segment, this));
+  context_.messages.subscribe<AbortedBroadcastMessage>(
+      [this](const AbortedBroadcastMessage& message) {
+        min_stop_time_ =
+            std::max(min_stop_time_, context_.get_now() + message.delay + kLastSegmentFetchTime);
+      });
   context_.messages.subscribe<MissingSegmentsMessage>([this](
                                                           const MissingSegmentsMessage& message) {
     continue_backfill(message.broadcast, message.end_index, context_.get_now() + kBackfillTimeout);

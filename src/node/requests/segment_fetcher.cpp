@@ -48,6 +48,9 @@ void SegmentFetcher::query_replicas(const BroadcastId& broadcast, const MatchCon
     return;
   }
   const std::vector<ReplicaEndpoint> members = get_members(record);
+  const bool is_member = std::ranges::any_of(members, [&](const ReplicaEndpoint& member) {
+    return member.worker.node == context_.options.endpoint.node;
+  });
   // A list's delays count from its arrival, and not from that of the last one.
   const auto catalog = std::make_shared<SegmentCatalog>();
   const auto query_member = [&](const ReplicaEndpoint& member, const Callback<bool>& respond) {
@@ -65,18 +68,18 @@ void SegmentFetcher::query_replicas(const BroadcastId& broadcast, const MatchCon
                         respond(reply.is_ok());
                       });
   };
-  scatter_gather<bool>(
-      members, query_member,
-      [=, this,
-       is_aborted = record.phase == MatchPhase::kAborted](const GatheredReplies<bool>& answers) {
-        const std::ptrdiff_t answer_count = std::ranges::count(answers, std::optional(true));
-        catalog->is_complete = answer_count == std::ssize(answers);
-        catalog->has_majority = 2 * answer_count > std::ssize(answers);
-        // An aborted match has no marked last segment, and often a replica that never answers.
-        catalog->is_match_over = time_since_end > kLastSegmentTimeout &&
-                                 (is_aborted ? catalog->has_majority : catalog->is_complete);
-        finish_search(broadcast, std::move(*catalog));
-      });
+  scatter_gather<bool>(members, query_member, [=, this](const GatheredReplies<bool>& answers) {
+    const std::ptrdiff_t answer_count = std::ranges::count(answers, std::optional(true));
+    catalog->is_complete = answer_count == std::ssize(answers);
+    catalog->has_majority = 2 * answer_count > std::ssize(answers);
+    // A finished match often has replicas that never answer. One that still has segments has
+    // followed it to its end.
+    const bool has_holder =
+        !catalog->segments.empty() || (is_member && !store_.list_segments(broadcast).empty());
+    catalog->is_match_over =
+        time_since_end > kLastSegmentTimeout && (catalog->has_majority || has_holder);
+    finish_search(broadcast, std::move(*catalog));
+  });
 }
 
 // The time in transit only adds to a delay, and no two clocks are compared.
