@@ -62,6 +62,18 @@ TEST_F(BroadcastPlayerTest, PlaysEveryViewAndEventThroughAShortOutageWithBounded
   EXPECT_EQ(player.find_demo()->get_info().first_tick, 561);
 }
 
+TEST_F(BroadcastPlayerTest, LongFrameLosesNoEvent) {
+  play(5s);
+  for (const TimePoint end_time = now + 30s; now < end_time; now += 10ms) {
+    if (const std::optional<std::string> name = player.poll_request(now)) {
+      answer_request(*name);
+    }
+  }
+  play(15s);
+  EXPECT_EQ(player.get_state(), BroadcastState::kEnded);
+  EXPECT_EQ(event_sequences.size(), 20);
+}
+
 TEST_F(BroadcastPlayerTest, SkipsExpiredSegmentsAfterALongOutage) {
   play(5s);
   is_server_down = true;

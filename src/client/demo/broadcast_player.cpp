@@ -70,9 +70,10 @@ Status BroadcastPlayer::advance(TimePoint now) {
   }
   const int tick_rate = demo.get_info().session.tick_rate;
   const double elapsed_seconds = to_seconds(now - state.play_time.value_or(now));
-  TICKWIRE_RETURN_IF_ERROR(demo.advance(demo.get_render_tick() + elapsed_seconds * tick_rate));
+  // Not afterwards, because the caller has yet to poll the events of the time that is now played.
   demo.discard_before(
       static_cast<Tick>(std::max(demo.get_render_tick() - kHistorySeconds * tick_rate, 0.0)));
+  TICKWIRE_RETURN_IF_ERROR(demo.advance(demo.get_render_tick() + elapsed_seconds * tick_rate));
   const bool can_play = state.get_buffered_seconds() >
                         (state.play_time || state.cursor.has_ended() ? 0 : kStartBufferSeconds);
   state.play_time = can_play ? std::optional(now) : std::nullopt;
