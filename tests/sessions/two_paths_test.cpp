@@ -150,6 +150,16 @@ TEST_F(TwoPathsTest, EventBacklogSurvivesChangesOfTheMainPathUnderLoss) {
   expect_complete_history(cluster, client);
 }
 
+TEST_F(TwoPathsTest, PathWithATooSmallMtuEndsNoSession) {
+  LinkOptions small_link = make_clean_link(20);
+  small_link.mtu = 700;
+  SessionClient& client = join_client(make_clean_link(120), small_link);
+  cluster.backend_commands = {make_event_storm_command(3000)};
+  cluster.run_for(20s);
+  ASSERT_TRUE(client.is_connected());
+  expect_complete_history(cluster, client);
+}
+
 class LargeWorldTwoPathsTest : public TwoPathsTest {
  protected:
   LargeWorldTwoPathsTest() : TwoPathsTest(make_spec(20000)) {}

@@ -31,7 +31,8 @@ ClientLink& Session::find_or_create_link(std::size_t path_index) {
 }
 
 bool Session::is_secondary_link_active(TimePoint now) const {
-  return secondary_link_ && secondary_link_->get_receive_time() > now - kSecondaryPathTimeout;
+  return secondary_link_ && secondary_link_->get_receive_time() > now - kSecondaryPathTimeout &&
+         !secondary_link_->get_path_mtu().is_below_minimum();
 }
 
 LinkState Session::get_secondary_link_state(TimePoint now) const {
@@ -56,7 +57,8 @@ void Session::choose_main_link(TimePoint now) {
   const LinkState state = get_link_state(now);
   // A transfer's own queue makes its path look worse, and an exchange would restart it.
   const bool is_transferring = link_.has_unsent_shards() && state.flow < LinkFlow::kSilent;
-  if (!link_.get_address() || (is_main_unused && !context_.is_primary()) ||
+  if (!link_.get_address() || link_.get_path_mtu().is_below_minimum() ||
+      (is_main_unused && !context_.is_primary()) ||
       (!is_transferring && is_much_worse(state, get_secondary_link_state(now)))) {
     link_.discard_unsent_shards();
     link_.get_budget().set_event_load(EventLoad::kTail);

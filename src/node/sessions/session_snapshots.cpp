@@ -114,7 +114,7 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
     context_.event_repeat_time =
         std::min(context_.event_repeat_time, now + get_tick_offset(1, context_.tick_rate) / 2);
   }
-  if (link_.get_path_mtu().is_below_minimum()) {
+  if (link_.get_path_mtu().is_below_minimum() && !is_secondary_link_active(now)) {
     end(DisconnectReason::kPathMtuTooSmall, true, now);
   }
 }
