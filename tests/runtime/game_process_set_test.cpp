@@ -1,7 +1,6 @@
 // The worker's side of real game processes.
 #include "runtime/game/game_process_set.h"
 
-#include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -163,10 +162,14 @@ TEST_F(GameProcessSetTest, FailedForkIsTheErrorOfItsProcess) {
 TEST_F(GameProcessSetTest, GameThatPrintsAnswersWhileNobodyReadsTheOutput) {
   std::array<int, 2> ends{};
   ASSERT_EQ(pipe(ends.data()), 0);
-  const FileDescriptor reader(ends[0]);
+  FileDescriptor reader(ends[0]);
   std::fflush(stdout);
   const FileDescriptor original(dup(STDOUT_FILENO));
   dup2(FileDescriptor(ends[1]).get(), STDOUT_FILENO);
+  game.load_shared_assets = [&] {
+    close(ends[0]);  // The fork server's copy.
+    return Status();
+  };
   start_server([] {
     std::puts("first line");
     std::puts(std::string(std::size_t{8} << 20, 'x').c_str());
@@ -174,8 +177,7 @@ TEST_F(GameProcessSetTest, GameThatPrintsAnswersWhileNobodyReadsTheOutput) {
   const bool has_answered = start_load()->poll_response(kTestTimeout).has_value();
   std::string text(11, ' ');
   const ssize_t size = read(reader.get(), text.data(), text.size());
-  const FileDescriptor sink(open("/dev/null", O_WRONLY | O_CLOEXEC));
-  dup2(sink.get(), STDOUT_FILENO);
+  reader = {};  // The queued output now fails, and so ends before the descriptor is restored.
   games.reset();
   server.reset();
   dup2(original.get(), STDOUT_FILENO);
