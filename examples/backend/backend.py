@@ -38,6 +38,10 @@ MAX_ATTEMPT_COUNT = 10
 class ApiError(Exception):
     """A request that Tickwire has refused, or that no node has answered."""
 
+    def __init__(self, message: str, status: Optional[int]):
+        super().__init__(message)
+        self.status = status
+
 
 class TickwireApi:
     """Sends each request to one node, and moves to the next node when that one fails."""
@@ -62,6 +66,7 @@ class TickwireApi:
         credential = self.issuer if path.endswith("/roster") else self.admin
         headers = {"Authorization": f"Bearer {credential}", "Tickwire-Issuer": self.issuer}
         data = None if body is None else json.dumps(body).encode()
+        status: Optional[int]
         for attempt_index in range(MAX_ATTEMPT_COUNT):
             url_index = self.url_index
             request = urllib.request.Request(f"{self.urls[url_index]}/v1/{path}", data, headers)
@@ -71,14 +76,14 @@ class TickwireApi:
                     result: Json = json.load(response)
                     return result
             except urllib.error.HTTPError as error:
-                cause = f"HTTP {error.code}: {error.read().decode().strip()}"
+                cause, status = f"HTTP {error.code}: {error.read().decode().strip()}", error.code
                 if error.code != 503:
                     break
             except (OSError, http.client.HTTPException) as error:
-                cause = repr(error)
+                cause, status = repr(error), None
             self.url_index = (url_index + 1) % len(self.urls)
             time.sleep(RETRY_DELAY_S if attempt_index > 0 else 0)
-        raise ApiError(f"{path}: {cause}")
+        raise ApiError(f"{path}: {cause}", status)
 
 
 class Ledger:
@@ -131,28 +136,44 @@ class PayoutService:
         self.ledger = ledger
         self.score_event = score_event
         self.score_field = score_field
+        self.failed_matches: queue.Queue[Json] = queue.Queue()
+
+    def start_threads(self) -> None:
+        for loop in (self.follow_feed, self.retry_failed_matches):
+            threading.Thread(target=loop, daemon=True).start()
 
     def follow_feed(self) -> None:
         cursor = ""
-        has_failed = False
         while True:
             try:
-                page = self.api.get("completions", cursor=cursor,
-                                    wait_s=RETRY_DELAY_S if has_failed else FEED_WAIT_S)
+                page = self.api.get("completions", cursor=cursor, wait_s=FEED_WAIT_S)
             except ApiError as error:
                 logging.warning("cannot read the feed: %s", error)
                 time.sleep(RETRY_DELAY_S)
                 continue
             cursor = page["next_cursor"]
             for entry in page["completions"]:
-                try:
-                    self.settle_match(entry["match"], entry["result"])
-                except ApiError as error:
-                    logging.warning("cannot settle a match: %s", error)
-                    has_failed = True
-            # The failed matches are still in the feed. Later ones come first, so none blocks them.
-            if has_failed and not page["completions"]:
-                cursor, has_failed = "", False
+                self.settle_or_queue_match(entry["match"], entry["result"])
+
+    def retry_failed_matches(self) -> None:
+        """Runs in its own thread, so that the feed and the failed matches do not delay each other.
+        Each attempt reads the result again, because its result_revision may have changed."""
+        while True:
+            match = self.failed_matches.get()
+            if not self.settle_or_queue_match(match, None):
+                time.sleep(RETRY_DELAY_S)
+
+    def settle_or_queue_match(self, match: Json, result: Optional[Json]) -> bool:
+        """Returns False if `match` was queued for another attempt."""
+        try:
+            self.settle_match(match, result)
+        except ApiError as error:
+            # An acknowledgement has taken effect, although its response may have been lost.
+            if error.status != http.HTTPStatus.NOT_FOUND:
+                logging.warning("cannot settle a match: %s", error)
+                self.failed_matches.put(match)
+                return False
+        return True
 
     def settle_match(self, match: Json, result: Optional[Json]) -> None:
         # An unresolved match appears again when it has an outcome.
@@ -341,8 +362,8 @@ def main() -> None:
     payouts = PayoutService(api, ledger, arguments.score_event, arguments.score_field)
     matchmaker = Matchmaker(api, arguments.match_size, arguments.fill_time_s, arguments.parameters)
     threading.excepthook = exit_after_thread_error
-    for loop in (payouts.follow_feed, matchmaker.assign_tickets):
-        threading.Thread(target=loop, daemon=True).start()
+    payouts.start_threads()
+    threading.Thread(target=matchmaker.assign_tickets, daemon=True).start()
     server = PlayerServer(arguments.port, matchmaker, ledger)
     logging.info("listening on port %d", server.server_port)
     with contextlib.suppress(KeyboardInterrupt):

@@ -113,6 +113,31 @@ TEST_F(ExampleBackendTest, NeedsFourRequestsPerMatch) {
   EXPECT_EQ(count_api_requests(0), 4);
 }
 
+// The feed always has a new entry, and the first attempt for the match "failing" gets an error.
+TEST_F(ExampleBackendTest, RepeatsAFailedSettlementWhileOtherMatchesFinish) {
+  constexpr const char* kScript = R"(
+import runpy, sys, time
+backend = runpy.run_path(sys.argv[1])
+class Api:
+    def get(self, path, cursor, wait_s):
+        time.sleep(0.01)
+        match_id = "other" if cursor else "failing"
+        return {"next_cursor": "1", "completions": [{"match": match_id, "result": None}]}
+class Payouts(backend["PayoutService"]):
+    has_failed = False
+    def settle_match(self, match, result):
+        if match == "failing" and not self.has_failed:
+            self.has_failed = True
+            raise backend["ApiError"]("unavailable", 503)
+        if match == "failing":
+            print("settled", match, flush=True)
+Payouts(Api(), None, "", "").start_threads()
+time.sleep(600))";
+  log_file = get_path() / "backend.log";
+  backend = *ChildProcess::start({{"/usr/bin/python3", "-c", kScript, kBackendScript}, log_file});
+  EXPECT_EQ(wait_for_backend_log("settled ([a-z]+)\n"), "failing");
+}
+
 TEST_F(ExampleBackendTest, BackfillsAndPaysOnceAlthoughItAndANodeAreKilled) {
   start_cluster({.node_count = 4});
   start_backend(0, cluster->get_key_directory());
