@@ -99,13 +99,14 @@ void EventReader::handle_request(const ReadEventsRequest& request,
                                  Callback<ControlResponse> respond) {
   if (request.wait_time == 0s && request.types.empty() && !request.is_decoded &&
       request.limit <= kMaxPageSize) {
-    forward_read(request, [first = request.first_sequence, respond = std::move(respond)](
-                              ControlResponse response, const std::string& /*build*/) {
-      if (auto* const page = std::get_if<EventPage>(&response.body)) {
-        page->next_sequence = first + page->events.size();
-      }
-      respond(std::move(response));
-    });
+    forward_read(request, /*is_internal=*/false,
+                 [first = request.first_sequence, respond = std::move(respond)](
+                     ControlResponse response, const std::string& /*build*/) {
+                   if (auto* const page = std::get_if<EventPage>(&response.body)) {
+                     page->next_sequence = first + page->events.size();
+                   }
+                   respond(std::move(response));
+                 });
     return;
   }
   const Key key{request.match_id,
@@ -120,7 +121,7 @@ void EventReader::handle_request(const ReadEventsRequest& request,
                 request.wait_time > 0s ? 0 : ++last_unshared_id_};
   const TimePoint now = context_.get_now();
   if (waiters_.add_waiter(key, {.end_time = now + request.wait_time,
-                                .scan_end_time = now + std::max(request.wait_time, kMaxScanTime),
+                                .scan_end_time = now + kMaxScanTime,
                                 .respond = std::move(respond),
                                 .limit = request.limit,
                                 .types = request.types,
@@ -145,18 +146,39 @@ void EventReader::start_read(const Key& key, Duration hold_time) {
        {},
        false,
        key.is_read_only},
+      /*is_internal=*/true,
       std::bind_front(&EventReader::handle_page, this, key, context_.get_now() + hold_time));
 }
 
-void EventReader::forward_read(const ReadEventsRequest& request, ReadCallback respond) {
-  const auto self = std::make_shared<const Operation*>();
+void EventReader::forward_read(const ReadEventsRequest& request, bool is_internal,
+                               ReadCallback respond) {
+  struct ReadState {
+    const Operation* operation = nullptr;
+    std::function<void()> release_slot = [] {};
+  };
+  const auto state = std::make_shared<ReadState>();
   const auto operation = std::make_shared<Operation>(
-      context_, [self, respond = std::move(respond)](ControlResponse response) {
-        respond(std::move(response), (*self)->get_build());
+      context_, [state, respond = std::move(respond)](ControlResponse response) {
+        state->release_slot();
+        respond(std::move(response), state->operation->get_build());
       });
-  *self = operation.get();
+  state->operation = operation.get();
+  if (is_internal) {
+    operation->mark_internal_read();
+  }
   operation->schedule_timeout();
-  forward_request(context_, locator_, request, operation);
+  if (request.wait_time > 0s) {  // The primary holds this read, and it rarely gets a full page.
+    forward_request(context_, locator_, request, operation);
+    return;
+  }
+  queue_.submit_read(request.match_id, [=, this](std::function<void()> release_slot) {
+    if (operation->is_complete()) {
+      return false;
+    }
+    state->release_slot = std::move(release_slot);
+    forward_request(context_, locator_, request, operation);
+    return true;
+  });
 }
 
 // `retry_time` paces the reads that nobody holds, such as those of an unresolved match.
@@ -180,9 +202,8 @@ void EventReader::handle_page(const Key& key, TimePoint retry_time, const Contro
                                           : response.status.get_code() == StatusCode::kUnavailable;
     if (!can_continue.is_ok()) {
       waiter.finish(can_continue.get_status());
-    } else if (*can_continue &&
-               (is_scanning ? context_.get_now() < waiter.scan_end_time
-                            : waiter.page.events.empty() && !waiters_.has_expired(waiter))) {
+    } else if (*can_continue && ((is_scanning && context_.get_now() < waiter.scan_end_time) ||
+                                 (waiter.page.events.empty() && !waiters_.has_expired(waiter)))) {
       is_new_group |= waiters_.return_waiter(next_key, id, std::move(waiter));
     } else {
       waiter.finish(response.status);

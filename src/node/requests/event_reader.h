@@ -3,6 +3,7 @@
 // their number.
 #pragma once
 
+#include "node/requests/event_read_queue.h"
 #include "node/requests/event_type_cache.h"
 #include "node/requests/waiter_table.h"
 
@@ -31,7 +32,8 @@ class EventReader {
   };
   struct Waiter {
     TimePoint end_time;
-    TimePoint scan_end_time;  // Until then it reads further full pages, even if it does not wait.
+    // Until then it reads further full pages, even if it has an event or does not wait.
+    TimePoint scan_end_time;
     Callback<ControlResponse> respond;
     std::size_t limit = 0;
     std::vector<std::string> types;
@@ -48,7 +50,7 @@ class EventReader {
   // The second argument is the match's build.
   using ReadCallback = std::function<void(ControlResponse, const std::string&)>;
 
-  void forward_read(const ReadEventsRequest& request, ReadCallback respond);
+  void forward_read(const ReadEventsRequest& request, bool is_internal, ReadCallback respond);
   void start_read(const Key& key, Duration hold_time);
   void handle_page(const Key& key, TimePoint retry_time, const ControlResponse& response,
                    const std::string& build);
@@ -56,6 +58,7 @@ class EventReader {
   ServiceContext& context_;
   MatchLocator& locator_;
   WaiterTable<Key, Waiter> waiters_{context_.scheduler};
+  EventReadQueue queue_{context_.scheduler};
   EventTypeCache event_types_{context_};
   std::uint64_t last_unshared_id_ = 0;
 };

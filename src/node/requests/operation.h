@@ -26,6 +26,8 @@ class Operation : public std::enable_shared_from_this<Operation> {
   void record_possible_effect() { may_take_effect_ = true; }
   // For a creation, which finds no match only if the store has just lost its row.
   void forbid_not_found() { is_not_found_forbidden_ = true; }
+  // For a read of events whose page is filtered or shortened before a backend gets it.
+  void mark_internal_read() { is_internal_read_ = true; }
   // Of the match that the request has reached.
   void set_build(std::string build) { build_ = std::move(build); }
   // Does nothing the second time.
@@ -35,6 +37,7 @@ class Operation : public std::enable_shared_from_this<Operation> {
 
   [[nodiscard]] bool is_complete() const { return !respond_; }
   [[nodiscard]] const std::string& get_build() const { return build_; }
+  [[nodiscard]] bool is_internal_read() const { return is_internal_read_; }
   [[nodiscard]] bool may_take_effect() const { return may_take_effect_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   // Counts from the last extension of the deadline.
@@ -52,6 +55,7 @@ class Operation : public std::enable_shared_from_this<Operation> {
   std::optional<ControlResponse> timeout_response_;
   bool is_not_found_forbidden_ = false;
   bool may_take_effect_ = false;
+  bool is_internal_read_ = false;
 };
 
 using OperationPointer = std::shared_ptr<Operation>;

@@ -5,6 +5,7 @@
 #include "node/broadcast/broadcast_credential.h"
 #include "node/services/event_page.h"
 #include "node/services/token_issuer.h"
+#include "node/worker/event_read_pacer.h"
 
 namespace tickwire {
 namespace {
@@ -82,48 +83,26 @@ ControlResponse make_broadcast_response(const MatchSpec& spec, const Keyring& ke
               issue_broadcast_credential(keyring, {spec.match_id, spec.identity.incarnation}))}};
 }
 
-void read_events(const ReadEventsRequest& request, HostedMatch& match,
-                 const Callback<ServeResponse>& respond) {
-  const EventSequence saved_end =
-      match.find_match()->get_event_log().count_saved_events(match.get_replica().get_saved_tick()) +
-      1;
-  const EventSequence first = std::min(request.first_sequence, saved_end);
-  const EventSequence end = std::min(saved_end, first + request.limit);
-  constexpr EventSequence kMaxSmallPageEventCount = 64;
-  if (end - first > kMaxSmallPageEventCount) {
-    match.announce_transfer();
+ControlResponse make_event_page(const Result<EventLog>& events, std::size_t limit) {
+  if (!events.is_ok()) {
+    return {events.get_status()};
   }
-  match.find_events()->read_events(
-      first, end, EventPageBuilder::kMaxPageBytes,
-      [respond, limit = request.limit](const Result<EventLog>& events) {
-        if (!events.is_ok()) {
-          respond({Outcome::kAnswered, {events.get_status()}});
-          return;
-        }
-        EventPageBuilder builder(limit);
-        EventSequence sequence = events->get_first_sequence();
-        while (sequence < events->get_next_sequence() &&
-               builder.add_event(events->get_event(sequence))) {
-          ++sequence;
-        }
-        respond({Outcome::kAnswered, {.body = builder.take_page()}});
-      });
+  EventPageBuilder builder(limit);
+  EventSequence sequence = events->get_first_sequence();
+  while (sequence < events->get_next_sequence() && builder.add_event(events->get_event(sequence))) {
+    ++sequence;
+  }
+  return {.body = builder.take_page()};
 }
 
-// Answers a request that changes nothing in a running match.
-void answer_query(const ControlRequest& request, HostedMatch& match, MatchRunner& runner,
-                  TimePoint now, const Callback<ServeResponse>& respond) {
-  if (std::holds_alternative<GetMatchRequest>(request)) {
-    respond({Outcome::kAnswered, {.body = get_match_status(match, runner, now)}});
-  } else if (std::holds_alternative<ListPlayersRequest>(request)) {
-    respond({Outcome::kAnswered, {.body = list_players(runner, now)}});
-  } else if (const auto* const events = std::get_if<ReadEventsRequest>(&request)) {
-    read_events(*events, match, respond);
-  } else {
-    respond({Outcome::kAnswered,
-             {make_error(StatusCode::kFailedPrecondition, R"(match "{}" is still running)",
-                         get_match_id(request))}});
+std::size_t count_page_bytes(const ControlResponse& response) {
+  std::size_t byte_count = 0;
+  if (const auto* const page = std::get_if<EventPage>(&response.body)) {
+    for (const SavedEvent& saved : page->events) {
+      byte_count += EventPageBuilder::count_bytes(saved);
+    }
   }
+  return byte_count;
 }
 
 // Returns `outcome` with the record of `match`, which may be null, or kFinished if that is final.
@@ -275,17 +254,81 @@ class RequestServer {
     match.confirm_record([this, request, respond, &match](bool is_confirmed) {
       if (MatchRunner* const runner = match.find_leading_runner();
           is_confirmed && runner != nullptr) {
-        answer_query(request, match, *runner, context_.get_now(), respond);
+        answer_query(request, match, *runner, respond);
       } else {
         respond(make_unanswered_response(&match, Outcome::kNotPrimary));
       }
     });
   }
 
+  // Answers a request that changes nothing in a running match.
+  void answer_query(const ControlRequest& request, HostedMatch& match, MatchRunner& runner,
+                    const Callback<ServeResponse>& respond) {
+    const TimePoint now = context_.get_now();
+    if (std::holds_alternative<GetMatchRequest>(request)) {
+      respond({Outcome::kAnswered, {.body = get_match_status(match, runner, now)}});
+    } else if (std::holds_alternative<ListPlayersRequest>(request)) {
+      respond({Outcome::kAnswered, {.body = list_players(runner, now)}});
+    } else if (const auto* const events = std::get_if<ReadEventsRequest>(&request)) {
+      read_events(*events, match, respond);
+    } else {
+      respond({Outcome::kAnswered,
+               {make_error(StatusCode::kFailedPrecondition, R"(match "{}" is still running)",
+                           get_match_id(request))}});
+    }
+  }
+
+  void read_events(const ReadEventsRequest& request, const HostedMatch& match,
+                   const Callback<ServeResponse>& respond) {
+    const EventSequence saved_end = match.find_match()->get_event_log().count_saved_events(
+                                        match.get_replica().get_saved_tick()) +
+                                    1;
+    const EventSequence first = std::min(request.first_sequence, saved_end);
+    const EventSequence end = std::min(saved_end, first + request.limit);
+    if (request.result_revision.value_or(0) != 0) {
+      // The match was unresolved, and may have replaced the unsaved events of that revision.
+      respond({Outcome::kAnswered,
+               {make_error(StatusCode::kFailedPrecondition,
+                           R"(match "{}" is running, so it has no result_revision {})",
+                           request.match_id, *request.result_revision)}});
+    } else if (first == end) {
+      respond({Outcome::kAnswered, {.body = EventPage()}});
+    } else {
+      read_pacer_.submit_read(
+          std::bind_front(&RequestServer::read_page, this, match.get_id(), first, end, respond));
+    }
+  }
+
+  void read_page(ReplicaId replica_id, EventSequence first, EventSequence end,
+                 const Callback<ServeResponse>& respond, bool is_admitted) {
+    if (!is_admitted) {
+      respond(
+          {Outcome::kAnswered,
+           {Status(StatusCode::kUnavailable, "the match's worker has too many reads of events")}});
+      return;
+    }
+    HostedMatch* const match = matches_.find_replica(replica_id);
+    if (match == nullptr || match->find_events() == nullptr) {
+      read_pacer_.finish_read(0);
+      respond({Outcome::kNotPrimary});
+      return;
+    }
+    constexpr EventSequence kMaxSmallPageEventCount = 64;
+    if (end - first > kMaxSmallPageEventCount) {
+      match->announce_transfer();
+    }
+    match->find_events()->read_events(
+        first, end, EventPageBuilder::kMaxPageBytes, [=, this](const Result<EventLog>& events) {
+          ControlResponse response = make_event_page(events, end - first);
+          read_pacer_.finish_read(count_page_bytes(response));
+          respond({Outcome::kAnswered, std::move(response)});
+        });
+  }
+
   // The confirmation excludes a match that has finished and been acknowledged.
-  static void serve_standby_events(const ReadEventsRequest& request, HostedMatch& match,
-                                   const Callback<ServeResponse>& respond) {
-    match.confirm_record([request, respond, &match](bool is_confirmed) {
+  void serve_standby_events(const ReadEventsRequest& request, HostedMatch& match,
+                            const Callback<ServeResponse>& respond) {
+    match.confirm_record([this, request, respond, &match](bool is_confirmed) {
       is_confirmed&& match.find_events() != nullptr ? read_events(request, match, respond)
                                                     : respond({Outcome::kNotPrimary});
     });
@@ -310,6 +353,7 @@ class RequestServer {
   WorkerContext& context_;
   MatchTable& matches_;
   std::list<HeldRead> held_reads_;
+  EventReadPacer read_pacer_{context_.scheduler};
 };
 
 }  // namespace
