@@ -17,6 +17,7 @@ Primary::Primary(ReplicaState& state, StreamSet& streams, const MatchConfig& pre
       witnesses_(state),
       update_time_(now) {
   state_.log.drop_incomplete_frames();
+  state_.inherited_tick = state_.log.get_last_tick();
   state_.requests_takeover = false;
   streams_.apply_config(now);
   record_member_changes(previous, now);

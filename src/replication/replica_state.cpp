@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/final_saved_tick.h"
+
 namespace tickwire::replication {
 namespace {
 
@@ -84,6 +86,9 @@ void ReplicaState::propose_outcome(MatchOutcome outcome, TimePoint now) {
   MatchConfig proposal = config;
   static_cast<MatchOutcome&>(proposal) = std::move(outcome);
   proposal.min_tick = has_ended ? log.get_last_tick() : config.min_tick;
+  if (!has_ended && config.primary.id == get_id() && saved_tick >= inherited_tick) {
+    write_final_saved_tick(saved_tick, proposal);
+  }
   channel.propose(std::move(proposal), now);
 }
 

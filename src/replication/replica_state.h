@@ -94,6 +94,7 @@ class ReplicaState {
   TimePoint release_time;                         // When replicated_tick last advanced.
   TimePoint stream_loss_time = TimePoint::min();  // When a receiver last skipped an answer.
   Tick saved_tick = 0;
+  Tick inherited_tick = 0;  // As a primary: no earlier primary has released a later tick.
   Tick trim_tick = 0;
   Tick initial_tick = 0;
   TimePoint checkpoint_sync_deadline = TimePoint::min();  // Until then, a pending fsync is not lag.

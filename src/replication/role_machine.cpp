@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "common/overloaded.h"
+#include "replication/final_saved_tick.h"
 
 namespace tickwire::replication {
 namespace {
@@ -433,9 +434,10 @@ void RoleMachine::finish(bool is_own_proposal, TimePoint now) {
   role_.emplace<Finished>();
   state_.voter.set_listener(nullptr);
   const bool has_ended = state_.config.phase == MatchPhase::kEnded;
-  if (has_ended) {
+  if (const std::optional<Tick> saved_tick = read_final_saved_tick(state_.config)) {
     // This replica is a member, or its last frame is saved, so its log has no tick of a fork.
-    state_.replicated_tick = state_.saved_tick = state_.log.get_last_tick();
+    state_.saved_tick = std::min(*saved_tick, state_.log.get_last_tick());
+    state_.replicated_tick = std::max(state_.replicated_tick, state_.saved_tick);
   }
   if (is_own_proposal) {
     announce_config();

@@ -94,7 +94,11 @@ void advance_watermarks(ReplicaState& state, const StreamSet& streams,
         std::min(replicated_tick, get_acknowledged_tick(state, streams, next_standbys));
   }
   state.advance_replicated_tick(replicated_tick, now);
-  state.saved_tick = std::max(state.saved_tick, std::min(state.replicated_tick, durable_tick));
+  // A proposed abort states the saved tick.
+  if (const MatchConfig* const proposal = state.channel.get_proposal();
+      proposal == nullptr || proposal->phase != MatchPhase::kAborted) {
+    state.saved_tick = std::max(state.saved_tick, std::min(state.replicated_tick, durable_tick));
+  }
   state.trim_tick = get_trim_tick(state, streams);
 }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "replication/final_saved_tick.h"
+
 namespace tickwire {
 namespace {
 
@@ -127,6 +129,25 @@ std::optional<ResultCopy> select_best_copy(const MatchConfig& record,
              : best_superseded;
 }
 
+// A copy records the watermark only after the release, so it gives a lower bound. That is right for
+// a match that can resume and replace its later ticks. Nothing replaces those of an aborted match.
+Tick find_saved_tick(const MatchConfig& record, std::span<const ResultCopy> copies,
+                     const ResultCopy& best) {
+  Tick saved_tick = 0;
+  if (record.phase == MatchPhase::kAborted) {
+    if (const std::optional<Tick> final_saved_tick = read_final_saved_tick(record)) {
+      return *final_saved_tick;
+    }
+    saved_tick = best.position.tick;
+  }
+  for (const ResultCopy& copy : copies) {
+    if (!copy.is_lost) {
+      saved_tick = std::max(saved_tick, std::min(copy.saved_tick, copy.position.tick));
+    }
+  }
+  return saved_tick;
+}
+
 }  // namespace
 
 bool MergedCopies::has_content_of(const MergedCopies& later) const {
@@ -134,7 +155,18 @@ bool MergedCopies::has_content_of(const MergedCopies& later) const {
     return std::tie(value.is_over, value.result, value.event_count, value.missing_events);
   };
   return get_content(result) == get_content(later.result) &&
-         (term == later.term || saved_event_count >= result.event_count);
+         (term == later.term || common_event_count >= result.event_count) &&
+         (result.saved_tick >= later.result.saved_tick ||
+          result.saved_event_count >= result.event_count);
+}
+
+bool MergedCopies::has_revision_of(const MergedCopies& later) const {
+  const auto get_version = [](const MergedCopies& value) {
+    return std::tie(value.phase, value.result.has_copy, value.result.last_tick,
+                    value.result.saved_tick);
+  };
+  return !later.result.has_copy ||
+         (has_content_of(later) && get_version(*this) == get_version(later));
 }
 
 std::uint64_t MergedCopies::make_revision(Incarnation incarnation,
@@ -142,8 +174,8 @@ std::uint64_t MergedCopies::make_revision(Incarnation incarnation,
   constexpr int kHashBitCount = 32;  // A revision stays below 2^53, and so is exact in JavaScript.
   Bytes content;
   ByteWriter writer(content);
-  write_values(writer, incarnation, term, result.is_over, result.result, result.event_count,
-               result.missing_events);
+  write_values(writer, incarnation, term, phase, result.is_over, result.result, result.last_tick,
+               result.saved_tick, result.event_count, result.missing_events);
   const auto hash = static_cast<std::uint32_t>(XXH3_64bits(content.data(), content.size()));
   return ((previous_revision >> kHashBitCount) + 1) << kHashBitCount | hash;
 }
@@ -151,13 +183,8 @@ std::uint64_t MergedCopies::make_revision(Incarnation incarnation,
 MergedCopies merge_copies(const MatchConfig& record, std::span<const ResultCopy> copies) {
   MergedCopies merged;
   StoredResult& result = merged.result;
+  merged.phase = record.phase;
   list_absent_nodes(record, copies, result);
-  for (const ResultCopy& copy : copies) {
-    if (!copy.is_lost) {
-      result.saved_tick =
-          std::max(result.saved_tick, std::min(copy.saved_tick, copy.position.tick));
-    }
-  }
   const std::optional<ResultCopy> best = select_best_copy(record, copies);
   if (!best) {
     return merged;
@@ -167,15 +194,17 @@ MergedCopies merge_copies(const MatchConfig& record, std::span<const ResultCopy>
   });
   const bool has_ended = record.phase == MatchPhase::kEnded;
   merged.term = best->position.term;
-  merged.saved_event_count = count_saved_events(copies, merged.term);
+  merged.common_event_count = count_saved_events(copies, merged.term);
   result.has_copy = true;
   result.is_over = has_ended ? is_final : best->is_over;
   result.result = result.is_over ? best->result : "";
   result.last_tick = best->position.tick;
-  if (has_ended && is_final) {
-    result.saved_tick = result.last_tick;
-  }
+  result.saved_tick =
+      has_ended && is_final ? result.last_tick : find_saved_tick(record, copies, *best);
   result.event_count = best->event_count;
+  result.saved_event_count = result.saved_tick >= std::max<Tick>(result.last_tick, 1)
+                                 ? result.event_count
+                                 : merged.common_event_count;
   select_sources(copies, *best, merged);
   result.may_lack_events = !is_final || !result.missing_events.empty();
   if (!result.may_lack_events) {

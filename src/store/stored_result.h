@@ -48,8 +48,10 @@ struct StoredResult {
   bool is_over = false;
   std::string result;
   Tick last_tick = 0;
+  // Of an aborted match, this covers every event of the result that a replica can have released.
   Tick saved_tick = 0;
   EventSequence event_count = 0;
+  EventSequence saved_event_count = 0;           // A lower bound of those through `saved_tick`.
   std::vector<SequenceInterval> missing_events;  // Ascending. No uploaded copy has these.
   // The nodes of the record's replicas that have not uploaded, and of those that have reported a
   // loss. Both are empty unless `may_lack_events`.
@@ -68,12 +70,16 @@ struct EventSource {
 
 struct MergedCopies {
   StoredResult result;
-  std::vector<EventSource> sources;  // Ascending and disjoint.
-  Term term = 0;                     // Of the last frame.
-  EventSequence saved_event_count = 0;
+  std::vector<EventSource> sources;      // Ascending and disjoint.
+  Term term = 0;                         // Of the last frame.
+  EventSequence common_event_count = 0;  // No copy of a later term can replace these.
+  MatchPhase phase = MatchPhase::kRunning;
 
-  // True if a backend that has read this result would learn nothing from `later`.
+  // True if a backend that has read this result would learn of no further event, saved event or
+  // end from `later`.
   [[nodiscard]] bool has_content_of(const MergedCopies& later) const;
+  // True if `later` may keep the result_revision of this result.
+  [[nodiscard]] bool has_revision_of(const MergedCopies& later) const;
   // Returns the result_revision of this content, which exceeds `previous_revision`. A restore of
   // the store repeats the count of changes, so the low bits are a hash of the content.
   [[nodiscard]] std::uint64_t make_revision(Incarnation incarnation,

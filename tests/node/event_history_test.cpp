@@ -2,6 +2,7 @@
 #include "journal/journal_replay.h"
 #include "journal/match_export.h"
 #include "node/archive_fixture.h"
+#include "node/result_pages.h"
 #include "support/known_failure.h"
 #include "test_support/fault_commands.h"
 
@@ -66,6 +67,10 @@ class EventHistoryTest : public ArchiveTest {
     EXPECT_EQ(result.phase, MatchPhase::kUnresolved);
     EXPECT_EQ(result.missing_event_count, 0U);
     std::vector<Event> saved = read_saved_events();
+    for (EventPage page; !page.is_last_page;) {
+      page = read_result_page(*cluster, saved.size() + 1, 0);
+      append_events(page, saved);
+    }
     saved.resize(live_events.size());
     EXPECT_TRUE(saved == live_events);
   }

@@ -1,4 +1,5 @@
 // A store that loses a match's row under running nodes.
+#include "node/result_pages.h"
 #include "node/voting_fixture.h"
 
 namespace tickwire::test {
@@ -187,7 +188,8 @@ TEST_F(LostRecordTest, EventsOutliveAPowerLossThatDestroysTheRowAndThePrimarysDi
   cluster->run_for(10s);
   ASSERT_TRUE(wait_for_phase(MatchPhase::kUnresolved));
   EXPECT_TRUE(read_page(1, 0).events.at(0).event == live_events.front());
-  EXPECT_TRUE(read_page(live_events.size(), 0).events.at(0).event == live_events.back());
+  EXPECT_TRUE(read_result_page(*cluster, live_events.size(), 0).events.at(0).event ==
+              live_events.back());
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // A node deletes an outbox file only after the store has confirmed that very incarnation and the
 // retention has passed. A retained file never revives a pruned match.
 #include "journal/match_export.h"
+#include "node/result_pages.h"
 #include "node/upload_fixture.h"
 
 namespace tickwire::test {
@@ -168,7 +169,7 @@ TEST_F(OutboxRetentionTest, EventsThatTheBackendCouldNotReadAreOfferedAfterItsAc
   get_node(config.primary).restart();
   cluster->run_for(5s);
   EXPECT_FALSE(read_row()->is_acknowledged);
-  const EventPage page = read_page(live_events.size(), node_index);
+  const EventPage page = read_result_page(*cluster, live_events.size(), node_index);
   ASSERT_FALSE(page.events.empty());
   EXPECT_EQ(page.events.front().event, live_events.back());
 }

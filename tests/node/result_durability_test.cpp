@@ -77,7 +77,7 @@ TEST_F(ResultDurabilityTest, AbortedMatchIsServedFromTheLongestCopy) {
   expect_complete_archive();
 }
 
-TEST_F(ResultDurabilityTest, AbortedResultHasTheHighestSavedTickOfItsCopies) {
+TEST_F(ResultDurabilityTest, SavedTickOfAnAbortedResultDoesNotDependOnTheWatermarksOfItsCopies) {
   play_match();
   cluster->get_store().set_all_member_states(StoreMemberState::kKilled);
   restart_cluster_after_power_loss();
@@ -86,8 +86,7 @@ TEST_F(ResultDurabilityTest, AbortedResultHasTheHighestSavedTickOfItsCopies) {
   std::ranges::for_each(holders, &SimulatedNode::kill);
   cluster->get_store().set_all_member_states(StoreMemberState::kRunning);
   // A lower and a higher value each arrive after the first.
-  for (const auto& [index, saved_tick, expected_tick] :
-       {std::tuple(0, 2U, 2U), {1, 1U, 2U}, {2, 3U, 3U}}) {
+  for (const auto& [index, saved_tick] : {std::pair(0, 2U), {1, 1U}, {2, 3U}}) {
     SimulatedNode& holder = *holders.at(index);
     MatchExport copy =
         *export_archive(*ArchiveReader::open(holder.get_disk(), get_file_name(holder)));
@@ -95,8 +94,9 @@ TEST_F(ResultDurabilityTest, AbortedResultHasTheHighestSavedTickOfItsCopies) {
     ASSERT_TRUE(write_outbox_file(holder.get_disk(), copy.summary, copy.events).is_ok());
     holder.restart();
     cluster->run_for(20s);
-    EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}, find_uninvolved_node(match)).saved_tick,
-              expected_tick);
+    const auto result = call<MatchResult>(GetResultRequest{"m"}, find_uninvolved_node(match));
+    EXPECT_EQ(result.saved_tick, result.last_tick);
+    EXPECT_GE(result.saved_tick, live_events.back().tick);
   }
 }
 

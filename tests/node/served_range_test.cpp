@@ -1,5 +1,6 @@
 // An acknowledgement covers only the revision of the result that the backend has read.
 #include "node/result_fixture.h"
+#include "node/result_pages.h"
 
 namespace tickwire::test {
 namespace {
@@ -39,7 +40,8 @@ TEST_F(ServedRangeTest, CopyThatReturnsBetweenTheReadAndTheAcknowledgementIsKept
     EXPECT_THAT(acknowledge_result(revision), is_error(StatusCode::kFailedPrecondition, "again"));
   }
   cluster->run_for(2min);  // Beyond the retention.
-  EXPECT_EQ(read_page(live_events.size(), stale_node_index).events.at(0).event, live_events.back());
+  EXPECT_EQ(read_result_page(*cluster, live_events.size(), stale_node_index).events.at(0).event,
+            live_events.back());
 }
 
 // The store counts the changes of the result from the start again.
@@ -62,9 +64,23 @@ TEST_F(ServedRangeTest, ReturnedCopyIsKeptIfOnlyItsResultWasRead) {
   EXPECT_EQ(acknowledge_result(std::nullopt).get_code(), StatusCode::kFailedPrecondition);
 }
 
+TEST_F(ServedRangeTest, DecodedPageCountsAsTheLastOnlyIfItHasTheLastEvent) {
+  const std::uint64_t revision = read_result().result_revision;
+  ReadEventsRequest read{.match_id = "m",
+                         .first_sequence = live_events.size() - 1,
+                         .limit = 1,
+                         .result_revision = revision,
+                         .is_decoded = true};
+  EXPECT_FALSE(call<EventPage>(read, stale_node_index).is_last_page);
+  EXPECT_EQ(acknowledge_result(std::nullopt).get_code(), StatusCode::kFailedPrecondition);
+  read.limit = kMaxPageSize;
+  EXPECT_TRUE(call<EventPage>(read, stale_node_index).is_last_page);
+  EXPECT_TRUE(acknowledge_result(std::nullopt).is_ok());
+}
+
 TEST_F(ServedRangeTest, ReturnedCopyIsAcknowledgedIfItsEventsAndResultWereRead) {
   read_result();
-  read_page(live_events.size(), stale_node_index);
+  read_result_page(*cluster, live_events.size(), stale_node_index);
   EXPECT_TRUE(acknowledge_result(std::nullopt).is_ok());
 }
 

@@ -1,5 +1,6 @@
 // The reason that a client gets at the end of its session, and the events that it has by then.
 #include "client/event_lane.h"
+#include "node/sessions/event_sender.h"
 #include "sessions/session_checks.h"
 #include "tickwire/client.h"
 
@@ -121,6 +122,42 @@ TEST_F(SessionEndTest, KickedClientThatNeverTakesItsLastEventsIsTooFarBehind) {
   emit_backlog();
   cluster.backend_commands = {"kick 0"};
   EXPECT_EQ(wait_for_disconnect(cluster, client, 12s), Reason::kTooFarBehind);
+}
+
+TEST_F(SessionEndTest, ClientThatNeverTakesTheLastEventsOfAnAbortedMatchIsTooFarBehind) {
+  SessionClient& client = cluster.join_client("alice");
+  client.reads_events = false;
+  emit_backlog();
+  cluster.close(Reason::kMatchAborted);
+  EXPECT_EQ(wait_for_disconnect(cluster, client, 12s), Reason::kTooFarBehind);
+}
+
+TEST_F(SessionEndTest, SlowAcknowledgementsDoNotPostponeTheEndBeyondTheBacklogTimeout) {
+  SessionClient& client = cluster.join_client("alice");
+  client.reads_events = false;
+  emit_backlog();
+  cluster.backend_commands = {"finish"};
+  cluster.run_for(100ms);
+  cluster.close(Reason::kMatchEnded);
+  for (Duration elapsed{}; elapsed <= kMaxEventBacklogAge; elapsed += 4s) {
+    for (int count = 0; count < 100; ++count) {
+      std::ignore = client.connection.poll_event();
+    }
+    cluster.run_for(4s);
+  }
+  EXPECT_EQ(client.connection.get_disconnect_reason(), Reason::kTooFarBehind);
+}
+
+TEST(PacedSnapshotEndTest, ClientThatIsKickedDuringALargeSnapshotGetsItsLastEvents) {
+  SessionCluster cluster(make_spec(20000, 0), 1);
+  SessionClient& client = cluster.add_client("alice", {.loss_percent = 0, .downlink_kbit_s = 1000});
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.get_match().get_seat_table().count_players() > 0; }, 1s));
+  cluster.run_for(150ms);
+  ASSERT_TRUE(client.views.empty());
+  cluster.backend_commands = {make_event_storm_command(200), "kick 0"};
+  EXPECT_EQ(wait_for_disconnect(cluster, client, 12s), Reason::kKicked);
+  EXPECT_EQ(client.events.size(), 200U);
 }
 
 TEST_F(SessionEndTest, KickedClientThatOutlivesItsSessionWithoutItsLastEventIsTimedOut) {

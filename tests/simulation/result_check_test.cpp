@@ -216,6 +216,14 @@ TEST_F(FinishedMatchCheckTest, EachKindOfWrongAnswerFails) {
   EXPECT_THAT(check_read(), ElementsAre(HasSubstr("p was told match_ended")));
   read.status = {StatusCode::kNotFound, "no such match"};
   EXPECT_THAT(check_read(), ElementsAre(HasSubstr("is not_found")));
+  read.saved_event_count = 4;
+  EXPECT_THAT(check_read(), ElementsAre(HasSubstr("before event 5, which p received")));
+
+  ++read.result->saved_tick;
+  const BackendHistory history{.reads = {correct, read}, .unsaved_event = 7};
+  EXPECT_THAT(
+      check_backend_reads({{"m", history}}, players, disks, {}),
+      ElementsAre(HasSubstr("unsaved event 7"), HasSubstr("changed within result_revision")));
 }
 
 }  // namespace

@@ -89,6 +89,7 @@ TEST_P(StoreConformanceTest, ResultIsStoredOnceAndReadInPages) {
                                         .last_tick = 21,
                                         .saved_tick = 21,
                                         .event_count = 21,
+                                        .saved_event_count = 21,
                                         .may_lack_events = false}));
   EXPECT_THAT(read_payloads(), SizeIs(21));
   EXPECT_THAT(read_payloads({"m", {}, 4, 3}), ElementsAre("4@1", "5@1", "6@1"));

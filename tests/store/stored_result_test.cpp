@@ -1,5 +1,6 @@
 #include <random>
 
+#include "replication/final_saved_tick.h"
 #include "store/store_fixture.h"
 
 namespace tickwire::test {
@@ -104,6 +105,15 @@ TEST(MergeCopiesTest, UnlistedCopyOfAnEarlierTermCountsOnlyUpToItsSavedTick) {
   copies.push_back(make_copy(3, 1, 8, 4));
   EXPECT_EQ(merge_copies(record, copies).result.event_count, 8U);
   EXPECT_THAT(merge_copies(record, copies).result.missing_events, testing::IsEmpty());
+}
+
+TEST(MergeCopiesTest, SavedTickIsThatOfTheRecordOrElseCoversTheLogOfAnAbortedMatch) {
+  const std::vector copies{make_copy(1, 1, 9, 2), make_copy(2, 1, 8, 3), make_copy(3, 1, 8, 1)};
+  EXPECT_EQ(merge_copies(make_record(), copies).result.saved_tick, 3U);
+  MatchConfig record = make_record(MatchPhase::kAborted);
+  EXPECT_EQ(merge_copies(record, copies).result.saved_tick, 9U);
+  write_final_saved_tick(7, record);
+  EXPECT_EQ(merge_copies(record, copies).result.saved_tick, 7U);
 }
 
 TEST(MergeCopiesTest, AbortedResultIsCompleteAtTheCompletePosition) {

@@ -3,6 +3,7 @@
 
 #include "node/replica/final_frame_fetcher.h"
 #include "node/replica/replica_context.h"
+#include "replication/final_saved_tick.h"
 
 namespace tickwire {
 
@@ -12,16 +13,15 @@ class ClosingStage {
   // when the runner's sessions are closed.
   ClosingStage(const ReplicaContext& context, MatchRunner& runner, bool can_apply_frames) {
     MatchSessions& sessions = runner.get_sessions();
-    // kMatchEnded tells a client that it has every event, so it needs the last frame.
-    if (context.replica.get_config().phase != MatchPhase::kEnded) {
-      sessions.close(DisconnectReason::kMatchAborted, context.get_now());
-    } else if (runner.get_match().is_over()) {
-      sessions.close(DisconnectReason::kMatchEnded, context.get_now());
+    const MatchConfig& record = context.replica.get_config();
+    // The reason tells a client that it has every saved event, so it needs the saved frames.
+    if (runner.get_tick() >= read_final_saved_tick(record).value_or(0)) {
+      sessions.close(get_closing_reason(record), context.get_now());
     } else if (sessions.get_session_count() > 0 && can_apply_frames &&
                runner.get_tick() == context.replica.get_last_tick()) {
       final_frame_fetcher_.emplace(context.worker, context.replica, runner, context.poll_replica);
     } else {
-      sessions.close_without_notice();
+      sessions.close_without_notice(get_closing_reason(record));
     }
   }
 

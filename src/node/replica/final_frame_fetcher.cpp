@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/final_saved_tick.h"
 #include "transport/admission.h"
 
 namespace tickwire {
@@ -15,7 +16,7 @@ constexpr Duration kRequestTimeout = 250ms;
 
 ReadFinalLogRequest::Response read_final_log(const Replica* replica,
                                              replication::LogOffset offset) {
-  if (replica == nullptr || replica->get_config().phase != MatchPhase::kEnded) {
+  if (replica == nullptr || !replica->get_config().is_final()) {
     return std::nullopt;
   }
   const ByteSpan slice = replica->get_log().get_slice(offset, kMaxSliceBytes);
@@ -28,7 +29,8 @@ FinalFrameFetcher::FinalFrameFetcher(WorkerContext& context, const Replica& repl
       runner_(runner),
       handle_close_(std::move(handle_close)),
       log_(replica.get_log().get_last_position()),
-      last_tick_(replica.get_config().min_tick),
+      saved_tick_(read_final_saved_tick(replica.get_config()).value_or(0)),
+      reason_(get_closing_reason(replica.get_config())),
       sources_(get_members(replica.get_config())),
       timeout_time_(context.get_now() + kSessionTimeout) {
   send_request();
@@ -64,11 +66,11 @@ void FinalFrameFetcher::poll() {
 
 void FinalFrameFetcher::continue_fetch() {
   const bool is_valid = apply_frames();
-  is_awaiting_game_ = is_valid && runner_.get_tick() < log_.get_last_tick();
+  is_awaiting_game_ = is_valid && has_unapplied_frame();
   if (is_awaiting_game_) {
     return;
   }
-  if (is_valid && !runner_.get_match().is_over() && !sources_.empty() &&
+  if (is_valid && runner_.get_tick() < saved_tick_ && !sources_.empty() &&
       context_.get_now() < timeout_time_) {
     send_request();
   } else {
@@ -76,8 +78,12 @@ void FinalFrameFetcher::continue_fetch() {
   }
 }
 
+bool FinalFrameFetcher::has_unapplied_frame() const {
+  return runner_.get_tick() < std::min(log_.get_last_tick(), saved_tick_);
+}
+
 bool FinalFrameFetcher::apply_frames() {
-  while (runner_.get_tick() < log_.get_last_tick()) {
+  while (has_unapplied_frame()) {
     const ByteSpan frame = log_.get_frame(runner_.get_tick() + 1);
     const FrameKind kind = peek_frame(frame).value_or(FrameHeader()).kind;
     MatchGame& game = runner_.get_game();
@@ -99,11 +105,11 @@ bool FinalFrameFetcher::apply_frames() {
 
 void FinalFrameFetcher::close_sessions() {
   MatchSessions& sessions = runner_.get_sessions();
-  if (runner_.get_match().is_over() && runner_.get_tick() == last_tick_) {
-    sessions.release(last_tick_, last_tick_, context_.get_now());
-    sessions.close(DisconnectReason::kMatchEnded, context_.get_now());
+  if (runner_.get_tick() == saved_tick_) {
+    sessions.release(saved_tick_, saved_tick_, context_.get_now());
+    sessions.close(reason_, context_.get_now());
   } else {
-    sessions.close_without_notice();
+    sessions.close_without_notice(reason_);
   }
   handle_close_();
 }

@@ -1,5 +1,5 @@
-// Completes the log of a standby whose match has ended before it got the last frames. A client that
-// reaches only this standby gets its last events and kMatchEnded from it.
+// Completes the log of a standby whose match has finished before it got the last saved frames. A
+// client that reaches only this standby gets its last events and the outcome from it.
 #pragma once
 
 #include "node/replica/match_runner.h"
@@ -20,11 +20,16 @@ struct ReadFinalLogRequest {
 // `replica` is null if the worker has no such replica.
 ReadFinalLogRequest::Response read_final_log(const Replica* replica, replication::LogOffset offset);
 
+[[nodiscard]] inline DisconnectReason get_closing_reason(const MatchConfig& final_record) {
+  return final_record.phase == MatchPhase::kEnded ? DisconnectReason::kMatchEnded
+                                                  : DisconnectReason::kMatchAborted;
+}
+
 class FinalFrameFetcher {
  public:
-  // Starts at once. `replica` must be a member of an ended match, so that its log is a prefix of
-  // the final one, and `runner` must have applied that log. The references must outlive the
-  // fetcher. It closes the sessions of `runner`, and then calls `handle_close`.
+  // Starts at once. `replica` must be a member of a final record that has a saved tick, so that its
+  // log is a prefix of the final one, and `runner` must have applied that log. The references must
+  // outlive the fetcher. It closes the sessions of `runner`, and then calls `handle_close`.
   FinalFrameFetcher(WorkerContext& context, const Replica& replica, MatchRunner& runner,
                     std::function<void()> handle_close);
 
@@ -35,6 +40,7 @@ class FinalFrameFetcher {
   void send_request();
   void handle_response(const Result<ReadFinalLogRequest::Response>& response);
   void continue_fetch();
+  [[nodiscard]] bool has_unapplied_frame() const;
   // Returns false if a frame does not fit the match.
   bool apply_frames();
   void close_sessions();
@@ -43,7 +49,8 @@ class FinalFrameFetcher {
   MatchRunner& runner_;
   std::function<void()> handle_close_;
   replication::FrameLog log_;
-  Tick last_tick_;
+  Tick saved_tick_;
+  DisconnectReason reason_;
   std::vector<ReplicaEndpoint> sources_;  // The first is asked next.
   TimePoint timeout_time_;
   bool is_awaiting_game_ = false;

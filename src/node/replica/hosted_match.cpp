@@ -166,8 +166,7 @@ void HostedMatch::poll_replica() {
       replica_.get_role() == ReplicaRole::kFinished && active != nullptr &&
       (active->has_unsimulated_frame() || active->is_simulating_frame() ||
        ((loader_.is_loading() || runner_->get_game().is_busy()) &&
-        runner_->get_tick() < replica_.get_last_tick() &&
-        replica_.get_config().phase == MatchPhase::kEnded && count_replicated_sessions() > 0));
+        runner_->get_tick() < replica_.get_saved_tick() && count_replicated_sessions() > 0));
   if (!is_closed() && !is_active() && !is_catching_up) {
     close();
   }

@@ -55,8 +55,14 @@ Result<EventPage> make_event_page(const ReadEventsRequest& request, const MatchL
         R"(result_revision ({}) is not that of match "{}" ({}); read the result again)",
         *request.result_revision, request.match_id, row.result_revision);
   }
+  // An unresolved match can resume and replace its unsaved events. They are only for a backend that
+  // gives the match up, and that names the revision, whose change would fail its next request.
+  const EventSequence event_end =
+      1 + (row.record.is_final() || request.result_revision ? result.event_count
+                                                            : result.saved_event_count);
   for (const SequenceInterval& gap : result.missing_events) {
-    if (gap.first <= request.first_sequence && request.first_sequence < gap.end) {
+    if (gap.first <= request.first_sequence &&
+        request.first_sequence < std::min(gap.end, event_end)) {
       return make_error(StatusCode::kUnavailable,
                         R"(no node has uploaded events {} to {} of match "{}")", gap.first,
                         gap.end - 1, request.match_id);
@@ -64,7 +70,8 @@ Result<EventPage> make_event_page(const ReadEventsRequest& request, const MatchL
   }
   EventPageBuilder builder(request.limit);
   for (StoredEvent& event : events) {
-    if (!builder.add_saved_event({std::move(event.event), event.audience})) {
+    if (event.event.sequence >= event_end ||
+        !builder.add_saved_event({std::move(event.event), event.audience})) {
       break;
     }
   }
@@ -109,11 +116,11 @@ void respond_to_read(ServiceContext& context, const MatchLookup& lookup, bool is
 }
 
 void read_events(ServiceContext& context, const ReadEventsRequest& request, Incarnation incarnation,
-                 const Callback<ControlResponse>& respond) {
+                 bool is_internal_read, const Callback<ControlResponse>& respond) {
   context.store.submit(
       StoreReadEvents{request.match_id, incarnation, request.first_sequence, request.limit,
                       EventPageBuilder::kMaxPageBytes},
-      [&context, request, respond](Result<StoredEvents> stored) {
+      [&context, request, is_internal_read, respond](Result<StoredEvents> stored) {
         Result<EventPage> page =
             stored.is_ok() ? make_event_page(request, stored->lookup, std::move(stored->events))
                            : stored.get_status();
@@ -121,8 +128,14 @@ void read_events(ServiceContext& context, const ReadEventsRequest& request, Inca
           respond({page.get_status()});
           return;
         }
-        const bool has_last_event =
+        bool has_last_event =
             request.first_sequence + page->events.size() > stored->lookup.result.event_count;
+        // The backend may get only a part of this page. Only if it gets all of it does the reader
+        // continue with the empty page that follows, so that one counts as the read of the end.
+        if (is_internal_read && !request.is_read_only && !page->events.empty() &&
+            (stored->lookup.match->read_state & kHasUnreadEvents) != 0) {
+          has_last_event = page->is_last_page = false;
+        }
         respond_to_read(context, stored->lookup, request.is_read_only,
                         has_last_event ? kHasUnreadEvents : 0, {.body = *std::move(page)}, respond);
       });
@@ -149,18 +162,19 @@ MatchSummary summarize_row(const StoredMatch& row) {
 }
 
 MatchResult describe_result(const StoredMatch& row, const StoredResult& stored) {
-  return {.phase = row.record.is_final() ? row.record.phase : MatchPhase::kUnresolved,
-          .end_reason = row.record.end_reason,
-          .result = stored.result,
-          .last_tick = stored.last_tick,
-          .saved_tick = stored.saved_tick,
-          .missing_nodes = stored.missing_nodes,
-          .may_lack_events = stored.may_lack_events || !row.record.is_final(),
-          .missing_event_count =
-              stored.missing_events.empty() ? 0 : stored.missing_events.back().end - 1,
-          .incarnation = row.record.incarnation,
-          .result_revision = row.result_revision,
-          .lost_nodes = stored.lost_nodes};
+  return {
+      .phase = row.record.is_final() ? row.record.phase : MatchPhase::kUnresolved,
+      .end_reason = row.record.end_reason,
+      .result = row.record.is_final() || stored.saved_tick >= stored.last_tick ? stored.result : "",
+      .last_tick = stored.last_tick,
+      .saved_tick = stored.saved_tick,
+      .missing_nodes = stored.missing_nodes,
+      .may_lack_events = stored.may_lack_events || !row.record.is_final(),
+      .missing_event_count =
+          stored.missing_events.empty() ? 0 : stored.missing_events.back().end - 1,
+      .incarnation = row.record.incarnation,
+      .result_revision = row.result_revision,
+      .lost_nodes = stored.lost_nodes};
 }
 
 bool is_result_request(const ControlRequest& request) {
@@ -190,7 +204,7 @@ void serve_result_request(ServiceContext& context, const ControlRequest& request
     operation->schedule_retry("the replicas are still uploading the result to the store",
                               start_attempt);
   } else if (const auto* const events = std::get_if<ReadEventsRequest>(&request)) {
-    read_events(context, *events, row.record.incarnation, respond);
+    read_events(context, *events, row.record.incarnation, operation->is_internal_read(), respond);
   } else if (const auto* const acknowledgement = std::get_if<AcknowledgeResultRequest>(&request)) {
     context.store.submit(StoreAcknowledge{match_id, row.record.incarnation,
                                           acknowledgement->result_revision, !row.record.is_final()},

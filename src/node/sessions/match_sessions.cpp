@@ -270,10 +270,10 @@ void MatchSessions::close(DisconnectReason reason, TimePoint now) {
   }
 }
 
-void MatchSessions::close_without_notice() {
-  implementation_->closing_reason = DisconnectReason::kMatchEnded;
+void MatchSessions::close_without_notice(DisconnectReason reason) {
+  implementation_->closing_reason = reason;
   implementation_->closing_time = kNever;
-  implementation_->table.refuse_joins(DisconnectReason::kMatchEnded);
+  implementation_->table.refuse_joins(reason);
 }
 
 bool MatchSessions::is_closed() const {

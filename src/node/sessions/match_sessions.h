@@ -82,8 +82,8 @@ class MatchSessions {
   // each client with `reason`, kMatchEnded or kMatchAborted. Works in either role. Afterwards, only
   // the timer functions need to be called.
   void close(DisconnectReason reason, TimePoint now);
-  // Closes an ended match at once, and leaves it to the other replicas to tell the clients.
-  void close_without_notice();
+  // Refuses joins with `reason`, and leaves it to the other replicas to tell the clients.
+  void close_without_notice(DisconnectReason reason);
   // True once every client has confirmed the `close`, or has stopped making progress.
   [[nodiscard]] bool is_closed() const;
 

@@ -79,7 +79,7 @@ void Session::start_leading(TimePoint now) {
   released_position_.reset();
   input_gap_count_ = 0;
   if (ending_) {
-    receive_time_ = ending_->progress_time = now;
+    receive_time_ = ending_->start_time = ending_->progress_time = now;
     return;
   }
   const Seat& seat = context_.seats.get_seat(player_);

@@ -118,7 +118,8 @@ class Session {
     DisconnectReason reason = DisconnectReason::kNone;
     std::optional<Position> position;  // Nullopt if the last tick was abandoned.
     EventSequence event_end = 0;
-    TimePoint progress_time;       // Of the end, or of a later acknowledgement of events.
+    TimePoint start_time;          // Of the end, or of the last wait for this replica.
+    TimePoint progress_time;       // `start_time`, or that of a later acknowledgement of events.
     TimePoint standby_start_time;  // Until then, a standby sends no events.
   };
 

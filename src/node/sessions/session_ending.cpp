@@ -9,9 +9,10 @@ namespace {
 constexpr Duration kEndingInterval = 40ms;
 constexpr Duration kEndingBlockInterval = 50ms;  // The interval that results at the next tick.
 
-// True if `reason` tells a client that it has every event of its session.
+// True if `reason` tells a client that it has every saved event of its session.
 bool implies_all_events(DisconnectReason reason) {
-  return reason == DisconnectReason::kMatchEnded || reason == DisconnectReason::kKicked;
+  return reason == DisconnectReason::kMatchEnded || reason == DisconnectReason::kMatchAborted ||
+         reason == DisconnectReason::kKicked || reason == DisconnectReason::kCrashedGame;
 }
 
 }  // namespace
@@ -21,7 +22,7 @@ void Session::end(DisconnectReason reason, bool is_abandoned, TimePoint now) {
     return;
   }
   const Seat& seat = context_.seats.get_seat(player_);
-  Ending ending{reason, std::nullopt, context_.saved_event_end, now, now};
+  Ending ending{reason, std::nullopt, context_.saved_event_end, now, now, now};
   if (!is_abandoned && seat.session == identity_) {
     const Tick tick = seat.state == SeatState::kFree ? seat.state_tick : context_.match.get_tick();
     ending.position = {tick, seat.next_input_sequence - 1};
@@ -57,7 +58,7 @@ void Session::send_ending(TimePoint now) {
   // The time that the client waits for this replica does not count against it.
   if (!is_ending_replicated() ||
       (!is_ending_released() && !events_.find_oldest_tick(get_event_end()))) {
-    ending_->progress_time = now;
+    ending_->start_time = ending_->progress_time = now;
   }
   // The client has stopped taking events.
   if (now - ending_->progress_time >= kSessionTimeout &&
@@ -98,6 +99,8 @@ void Session::send_ending_messages(TimePoint now) {
 }
 
 void Session::send_final_events(TimePoint now) {
+  // Only a tick continues a paced snapshot, and event blocks would wait for its end.
+  link_.discard_unsent_shards();
   // Without a block, the message only makes the client report what it has received.
   const LinkState link = get_link_state(now);
   const EventPlan plan = SendPolicy::plan_final_events(link);

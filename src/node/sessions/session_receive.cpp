@@ -94,7 +94,10 @@ void Session::handle_progress(const ClientMessage& message, TimePoint now) {
   events_.acknowledge(message.next_event, message.event_ranges,
                       link_.get_estimator().get_reported_packet());
   if (ending_ && events_.get_acknowledged() > previous_event) {
-    ending_->progress_time = now;
+    // A client that acknowledges slowly has kMaxEventBacklogAge in total, as in a running match.
+    ending_->progress_time =
+        std::max(ending_->progress_time,
+                 std::min(now, ending_->start_time + kMaxEventBacklogAge - kSessionTimeout));
     if (events_.get_acknowledged() > events_.get_sent_end()) {
       ending_->standby_start_time = now + kOtherSenderTimeout;
     }

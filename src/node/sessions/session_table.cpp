@@ -78,9 +78,9 @@ DisconnectReason SessionTable::find_end_reason(const SessionIdentity& identity) 
   if (seat == seats.end() || seat->state_tick > context_.replicated_tick) {
     return DisconnectReason::kNone;
   }
-  // This replica does not know whether a kicked client has its events.
-  return seat->state == SeatState::kFree && seat->leave_reason != LeaveReason::kKicked
-             ? get_end_reason(*seat)
+  // This replica does not know whether a removed client has its events.
+  return seat->state == SeatState::kFree && seat->leave_reason == LeaveReason::kQuit
+             ? DisconnectReason::kClosedByClient
              : DisconnectReason::kTimedOut;
 }
 

@@ -447,6 +447,7 @@ void BotPlayer::advance_drain() {
 
 void BotPlayer::handle_disconnect() {
   const DisconnectReason reason = client_->get_disconnect_reason();
+  history_.was_told_match_aborted = reason == DisconnectReason::kMatchAborted;
   if (reason == DisconnectReason::kMatchEnded) {
     history_.expects_events_through_tick = ClientHistory::kAllTicks;
     stop_with_notice(PlayerNotice::Kind::kMatchEnded);

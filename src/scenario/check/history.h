@@ -50,6 +50,7 @@ struct ClientHistory {
   // The client must have every event of its audience up to this tick, or to the end of the match if
   // that is earlier. Use the saved tick at the start of the drain, or kAllTicks for an ended match.
   Tick expects_events_through_tick = 0;
+  bool was_told_match_aborted = false;  // Not stored. Only a simulation knows the final record.
 
   static constexpr Tick kAllTicks = ~Tick{0};
 

@@ -30,6 +30,9 @@ class ReadCheck {
         !has_store_lost_data({backend_.acknowledgement.start, read.interval.end})) {
       return "is offered again after its acknowledgement";
     }
+    if (!is_equal_to_first_read(read)) {
+      return fmt::format("has changed within result_revision {}", read.result->result_revision);
+    }
     const std::optional<std::string> wrong_event = check_events(read);
     return wrong_event ? wrong_event : check_end(read);
   }
@@ -46,6 +49,19 @@ class ReadCheck {
            has_store_lost_data({{}, read.interval.end});
   }
 
+  // Compares `read` with the first whole read of its revision. Revision 0 has no content.
+  [[nodiscard]] bool is_equal_to_first_read(const ResultRead& read) const {
+    const auto first = std::ranges::find_if(backend_.reads, [&](const ResultRead& other) {
+      return other.status.is_ok() && other.result->result_revision == read.result->result_revision;
+    });
+    const auto get_content = [](const MatchResult& result) {
+      return std::tie(result.phase, result.result, result.last_tick, result.saved_tick);
+    };
+    return first == backend_.reads.end() || read.result->result_revision == 0 ||
+           (get_content(*first->result) == get_content(*read.result) &&
+            (!read.status.is_ok() || first->event_hashes == read.event_hashes));
+  }
+
   [[nodiscard]] bool claims_all_events(const MatchResult& result) const {
     return !result.may_lack_events || (has_all_copies(result) && !losses_.has_lost_two_disks);
   }
@@ -59,6 +75,11 @@ class ReadCheck {
         if (!is_equal && (is_complete || event.sequence <= read.saved_event_count)) {
           return fmt::format("has {} events without event {}, which {} received",
                              read.event_hashes.size(), event.sequence, client.player_id);
+        }
+        if (is_equal && read.result->phase != MatchPhase::kUnresolved &&
+            event.sequence > read.saved_event_count) {
+          return fmt::format("has saved_tick {}, before event {}, which {} received",
+                             read.result->saved_tick, event.sequence, client.player_id);
         }
       }
     }
@@ -120,6 +141,10 @@ std::vector<std::string> check_backend_reads(const BackendHistories& backend,
     }
     const ReadCheck read_check(history->second, match.history,
                                ends.contains(match_id) ? &ends.at(match_id) : nullptr, losses);
+    if (const std::optional<EventSequence> sequence = history->second.unsaved_event) {
+      failures.push_back(fmt::format("{} served the unsaved event {} while it was unresolved",
+                                     match_id, *sequence));
+    }
     for (const ResultRead& read : history->second.reads) {
       if (const std::optional<std::string> answer = read_check.check_read(read)) {
         failures.push_back(fmt::format(

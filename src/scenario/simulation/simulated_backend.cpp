@@ -87,6 +87,10 @@ void SimulatedBackend::finish_read(Poll& poll, const Status& status) {
   poll.read.interval.end = now;
   BackendHistory& history = histories_[poll.match_id];
   history.reads.push_back(poll.read);
+  if (status.is_ok() && poll.read.result->phase == MatchPhase::kUnresolved &&
+      poll.read.saved_event_count < poll.read.event_hashes.size()) {
+    request_unsaved_events(poll);
+  }
   if (is_stopped_ || !status.is_ok() || !poll.acknowledgement_deadline ||
       (now < *poll.acknowledgement_deadline && !has_all_copies(*poll.read.result))) {
     schedule_read(poll);
@@ -98,6 +102,22 @@ void SimulatedBackend::finish_read(Poll& poll, const Status& status) {
                AcknowledgeResultRequest{.match_id = poll.match_id,
                                         .result_revision = poll.read.result->result_revision},
                &SimulatedBackend::handle_acknowledgement);
+}
+
+// Continues like a follower of the running match, which names no revision.
+void SimulatedBackend::request_unsaved_events(const Poll& poll) {
+  BackendHistory& history = histories_[poll.match_id];
+  cluster_.submit_request(
+      static_cast<int>(history.reads.size()) % cluster_.get_node_count(),
+      ReadEventsRequest{.match_id = poll.match_id,
+                        .first_sequence = poll.read.saved_event_count + 1,
+                        .is_read_only = true},
+      [&history, revision = poll.read.result->result_revision](const ControlResponse& response) {
+        if (const auto* const page = std::get_if<EventPage>(&response.body);
+            page != nullptr && page->result_revision == revision && !page->events.empty()) {
+          history.unsaved_event = page->events.front().event.sequence;
+        }
+      });
 }
 
 void SimulatedBackend::handle_acknowledgement(Poll& poll, const ControlResponse& response) {

@@ -24,6 +24,8 @@ struct BackendHistory {
   // Of the result at the first confirmation. One that changes later is offered again.
   std::uint64_t acknowledged_revision = 0;
   MatchPhase acknowledged_phase = MatchPhase::kEnded;
+  // An event after the saved_tick of an unresolved result that a read without a revision has got.
+  std::optional<EventSequence> unsaved_event;
 };
 
 using BackendHistories = std::map<std::string, BackendHistory>;  // By match id.
@@ -64,6 +66,7 @@ class SimulatedBackend {
   void request_next_page(Poll& poll);
   void handle_page(Poll& poll, const ControlResponse& response);
   void finish_read(Poll& poll, const Status& status);
+  void request_unsaved_events(const Poll& poll);
   void handle_acknowledgement(Poll& poll, const ControlResponse& response);
   void schedule_read(Poll& poll);
 

@@ -7,6 +7,7 @@
 
 #include "journal/voter_entries.h"
 #include "match/match_id.h"
+#include "replication/final_saved_tick.h"
 #include "scenario/report/report.h"
 #include "scenario/runner/director.h"
 #include "scenario/runner/run_schedule.h"
@@ -160,6 +161,15 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     losses_.has_reused_id = result.reused_id_count > 0;
   }
 
+  void expect_saved_events_after_abort(MatchHistory& history) {
+    const auto saved_tick = read_final_saved_tick(cluster_.get_record(history.match_id).config);
+    for (ClientHistory& client : history.clients) {
+      if (client.was_told_match_aborted && saved_tick) {
+        client.expects_events_through_tick = *saved_tick;
+      }
+    }
+  }
+
   // Undoes the faults, and checks what the backend gets then and got before.
   std::vector<std::string> check_backend(SimulationResult& result) {
     stop_scenario();
@@ -171,7 +181,8 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
       backend_.poll_result(match_id);
     }
     cluster_.run_until([this] { return backend_.is_idle(); }, kDrainTimeout);
-    for (const auto& [match_id, match] : players.matches) {
+    for (auto& [match_id, match] : result.record.players.matches) {
+      expect_saved_events_after_abort(match.history);
       if (cluster_.get_monitor().has_lost_end(match_id)) {
         losses_.ids_with_lost_end.insert(match_id);
       }

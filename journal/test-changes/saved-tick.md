@@ -1,0 +1,7 @@
+# Test changes for the final saved tick
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| `EventHistoryTest.ExportAndRecoveryMergeTheDisksOfSuccessiveReplicas`, `LostRecordTest.EventsOutliveAPowerLossThatDestroysTheRowAndThePrimarysDisk`, `OutboxRetentionTest.EventsThatTheBackendCouldNotReadAreOfferedAfterItsAcknowledgement`, and two of `ServedRangeTest` | The read of an unresolved match's last events names the `result_revision`. The expected events are the same. | A read without a revision gave a follower events that the match then replaced. No copy can tell those from the last confirmed ones. |
+| `ResultDurabilityTest.AbortedResultHasTheHighestSavedTickOfItsCopies` | It is renamed, and expects a `saved_tick` that covers every served event. `MergeCopiesTest` checks the highest watermark for an unresolved match. | It expected a `saved_tick` of 2 or 3 for a match that had served events up to tick 60, which is the bug. |
+| `LaggingStandbyEndTest` | It also runs with an abort. | |
