@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <map>
 
 #include "replication/final_saved_tick.h"
 
@@ -20,10 +21,9 @@ EventSequence count_saved_events(std::span<const ResultCopy> copies, Term max_te
   return count;
 }
 
-// Returns the events of `source` that are provably in the log of `best`.
-SequenceInterval get_shared_events(std::span<const ResultCopy> copies, const ResultCopy& source,
-                                   const ResultCopy& best) {
-  const Term term = source.position.term;
+// Returns how many events of a copy that ends in `term` are provably in the log of `best`.
+EventSequence count_shared_events(std::span<const ResultCopy> copies, Term term,
+                                  const ResultCopy& best) {
   EventSequence shared_count =
       term == best.position.term ? best.event_count : count_saved_events(copies, term);
   for (const ResultCopy& copy : copies) {
@@ -33,15 +33,21 @@ SequenceInterval get_shared_events(std::span<const ResultCopy> copies, const Res
       shared_count = std::max(shared_count, copy.events.first - 1);
     }
   }
-  return {source.events.first,
-          std::min({source.events.end, shared_count + 1, best.event_count + 1})};
+  return std::min(shared_count, best.event_count);
 }
 
 void select_sources(std::span<const ResultCopy> copies, const ResultCopy& best,
                     MergedCopies& merged) {
   std::vector<EventSource> candidates;
+  std::map<Term, EventSequence>
+      shared_counts;  // A flapping standby leaves many copies of one term.
   for (std::size_t index = 0; index < copies.size(); ++index) {
-    const SequenceInterval events = get_shared_events(copies, copies[index], best);
+    const auto [count, is_new] = shared_counts.try_emplace(copies[index].position.term);
+    if (is_new) {
+      count->second = count_shared_events(copies, count->first, best);
+    }
+    const SequenceInterval events{copies[index].events.first,
+                                  std::min(copies[index].events.end, count->second + 1)};
     if (!copies[index].is_lost && !events.is_empty()) {
       candidates.push_back({events, index});
     }

@@ -53,8 +53,12 @@ void Outbox::finish_transfer() {
 
 void Outbox::read_content(Entry& entry, const std::shared_ptr<std::optional<JournalScan>>& scan) {
   context_.archive.submit(
-      [files = entry.files, scan](ArchiveStore& store) {
-        return read_outbox_content(store, files, *scan);
+      [files = entry.files, record = entry.record.config, scan](ArchiveStore& store) {
+        std::optional<OutboxContent> content = read_outbox_content(store, files, *scan);
+        if (content) {
+          remove_covered_files(store.get_files(), record, *content);
+        }
+        return content;
       },
       [this, &entry, scan, version = entry.version](std::optional<OutboxContent> content) {
         finish_transfer();
@@ -64,6 +68,10 @@ void Outbox::read_content(Entry& entry, const std::shared_ptr<std::optional<Jour
         }
         for (const std::string& error : std::exchange(content->errors, {})) {
           report_event(NodeEventKind::kArchiveError, entry.record.match_id, error);
+        }
+        for (const OutboxFile& file : std::exchange(content->removed_files, {})) {
+          file_count_ -= std::erase(entry.files, file);
+          entry.replicas.erase(file.replica_id);
         }
         if (entry.version == version) {
           entry.content = std::move(content);
