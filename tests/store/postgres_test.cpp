@@ -12,6 +12,7 @@
 #include "store/sql_store.h"
 #include "store/sql_transaction.h"
 #include "store/store_fixture.h"
+#include "store/tls_terminator.h"
 
 namespace tickwire::test {
 namespace {
@@ -443,6 +444,23 @@ TEST_F(PostgresTest, WritableServerThatIsNotTheStoreIsSkipped) {
               HasSubstr("tickwire store init"));
   EXPECT_EQ(get_error(replace_in_url(server, describe_postgres_server(settings) + "," + server)),
             "");
+}
+
+TEST_F(PostgresTest, ReplyOfAnySizeArrivesInLargeTlsRecords) {
+  start_store();
+  ASSERT_TRUE(create_local_certificate(get_path(), "proxy", "").is_ok());
+  PostgresSettings settings = parse_postgres_url(options.url)->front();
+  const TlsTerminator terminator(*parse_address(describe_postgres_server(settings)),
+                                 get_path() / "proxy.pem", get_path() / "proxy.key");
+  settings["port"] = std::to_string(terminator.get_address().port);
+  settings["sslmode"] = "require";
+  settings["channel_binding"] = "disable";
+  const auto connection = *PostgresConnection::connect(settings);
+  for (int row_count = 10; row_count < 60; ++row_count) {
+    const std::string sql =
+        fmt::format("SELECT repeat('x', 1000) FROM generate_series(1, {})", row_count);
+    ASSERT_EQ(connection->query_text(sql).get_status().get_message(), "") << row_count;
+  }
 }
 
 TEST_F(PostgresTest, FilteredListWorksInALatin1Database) {
