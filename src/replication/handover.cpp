@@ -102,7 +102,8 @@ OutcomeObservation Handover::observe_outcome(TimePoint now) {
           .is_slow = counts_machine && state_.rank.is_slow,
           .has_slow_probes = counts_machine && state_.host.has_slow_probes(),
           .has_local_queue = state_.host.has_local_queue(),
-          .receives_clients = receives_clients};
+          .receives_clients = receives_clients,
+          .is_behind = state_.rank.is_behind};
 }
 
 std::optional<HandoverReason> Handover::poll_fault(TimePoint now) {
@@ -133,7 +134,12 @@ MovePlan Handover::update_plan(TimePoint now) {
   }
   const std::span standbys(observations.data(), count);
   OutcomeMonitor& monitor = state_.outcome_monitor;
-  monitor.record_attribution(attribute_outcome(observe_outcome(now), standbys), now);
+  const Attribution attribution = attribute_outcome(observe_outcome(now), standbys);
+  monitor.record_attribution(attribution, now);
+  // Without confirmation, the cause may be one that all matches and workers share.
+  const bool is_suspected = monitor.get_lasting_suspect() == Suspect::kPrimary;
+  is_move_allowed_ = is_suspected && (is_move_allowed_ || attribution.is_confirmed ||
+                                      state_.host.try_start_handover());
   // The first frame carries the eviction after a crash.
   if (const LogPosition last = state_.log.get_last_position();
       last.tick == inherited_tick_ && !last.is_final && !state_.is_diverged &&
@@ -141,7 +147,8 @@ MovePlan Handover::update_plan(TimePoint now) {
     return {.replaces_standby = monitor.get_lasting_suspect() == Suspect::kStandby};
   }
   return plan_move({.fault = poll_fault(now),
-                    .suspect = monitor.get_lasting_suspect(),
+                    .suspect = is_suspected && !is_move_allowed_ ? Suspect::kNone
+                                                                 : monitor.get_lasting_suspect(),
                     .request = now < request_.deadline ? std::optional(request_) : std::nullopt,
                     .standbys = standbys});
 }

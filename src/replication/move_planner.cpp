@@ -20,6 +20,8 @@ int get_probing_percent(const StandbyObservation& standby) {
 
 bool has_slow_probes(const StandbyObservation& standby) { return standby.health.has_slow_probes; }
 
+bool is_behind(const StandbyObservation& standby) { return standby.health.rank.is_behind; }
+
 // A standby that is leaving can lead too: it serves the clients until it has another successor.
 bool can_succeed(const StandbyObservation& standby, HandoverReason reason) {
   const StandbyHealth& health = standby.health;
@@ -55,6 +57,14 @@ Attribution attribute_outcome(const OutcomeObservation& outcome,
   const bool has_one_standby = standbys.size() == 1;
   if (has_one_standby && is_late && standbys.front().health.rank.is_slow && !outcome.is_slow) {
     return {Suspect::kStandby, /*is_confirmed=*/true};
+  }
+  // Late workers explain both symptoms, and a move would only add to their work. The balancer
+  // moves matches to a worker that has room.
+  if (outcome.receives_clients &&
+      (outcome.is_behind || (!standbys.empty() && std::ranges::all_of(standbys, is_behind)))) {
+    return {has_one_standby && !outcome.is_behind && outcome.release_delay >= outcome.stall_timeout
+                ? Suspect::kStandby
+                : Suspect::kNone};
   }
   // One slow probe is weak evidence, because the peers may not have measured a common delay yet.
   // With one standby, it cannot even tell the two machines apart.

@@ -31,6 +31,7 @@ struct OutcomeObservation {
   bool has_slow_probes = false;
   bool has_local_queue = false;
   bool receives_clients = true;  // Of any match on the worker.
+  bool is_behind = false;        // See StandbyRank.
 };
 
 // Returns the machine that the observations blame for a bad outcome, if the outcome is bad.

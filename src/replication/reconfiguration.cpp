@@ -117,7 +117,8 @@ void Reconfiguration::update(TimePoint now) {
 
 bool Reconfiguration::search_lighter_worker(double max_load, TimePoint now) {
   const bool can_search = streams_.size() > 0 && is_steady() && !state_.is_draining &&
-                          !state_.is_diverged && state_.channel.get_proposal() == nullptr;
+                          !state_.is_diverged && state_.channel.get_proposal() == nullptr &&
+                          state_.host.try_start_seeding();
   if (can_search) {
     streams_.search_lighter_worker(max_load, now);
   }
@@ -147,7 +148,7 @@ void Reconfiguration::repair_shared_zone(TimePoint now) {
     return;
   }
   if (zone_search_time_ != kNever && !state_.is_draining && !state_.is_diverged &&
-      state_.host.get_connectivity().zone_count > 1) {
+      state_.host.get_connectivity().zone_count > 1 && state_.host.try_start_seeding()) {
     streams_.search_better_zone(now);
   }
   zone_search_interval_ =
@@ -260,7 +261,7 @@ void Reconfiguration::update_learners(TimePoint now) {
   const bool uses_short_stagger = is_repair && state_.rank.get_load() < kMinSlowRepairLoad;
   if (is_urgent ||
       (uses_short_stagger ? short_stagger_ : long_stagger_).poll_delay_end(state_, now)) {
-    streams_.search_learner(candidate, now);
+    streams_.search_learner(candidate, now, /*is_deferrable=*/!is_urgent);
   }
 }
 

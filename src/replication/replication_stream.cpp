@@ -175,7 +175,8 @@ void ReplicationStream::update_liveness(TimePoint now) {
   // beginning. So does a candidate's learner on the stalled primary's worker, which is the last one
   // left.
   const bool is_last_resort = term_ == 0 && endpoint_.worker.id == state_->config.primary.worker.id;
-  if (now >= state_->pause_detector.get_grace_end() && silence >= timeout + smoothed_round_trip_ &&
+  if (now >= state_->pause_detector.get_grace_end() &&
+      silence >= timeout + smoothed_round_trip_ + state_->host.get_timeout_extension() &&
       (silence >= kMaxLag ||
        !(state_->host.has_local_queue() || is_background_learner() || is_last_resort))) {
     liveness_ = PeerLiveness::kSilent;

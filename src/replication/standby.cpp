@@ -102,7 +102,9 @@ AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
   follow_schedule(stream, now);
 
   const bool is_complete = last.is_final && stream.replicated_tick == last.tick;
-  primary_.record_message(/*is_idle=*/is_complete || seeder_, now);
+  // A primary without unreplicated frames only lacks the time to tick, and so would this worker.
+  const bool shares_overload = state_.rank.is_behind && stream.replicated_tick == stream.last_tick;
+  primary_.record_message(/*is_idle=*/is_complete || seeder_ || shares_overload, now);
   if (stream.replicated_tick > reported_replicated_tick_) {
     // The limit keeps a corrupt tick from overflowing the duration.
     const auto to_duration = [&](Tick tick_count) {
@@ -239,7 +241,9 @@ void Standby::handle_replica_gone(ReplicaId id) {
 
 TimePoint Standby::get_suspicion_time() const {
   const TimePoint time = primary_.get_suspicion_time();
-  return takeover_ ? time : std::max(time, state_.pause_detector.get_grace_end());
+  return takeover_ ? time
+                   : std::max(time + state_.host.get_timeout_extension(),
+                              state_.pause_detector.get_grace_end());
 }
 
 void Standby::handle_creation_notice(ReplicaId sender, const CreationNotice& notice) {

@@ -34,14 +34,16 @@ void StreamSet::apply_config(TimePoint now) {
   }
 }
 
-void StreamSet::search_learner(const ReplicaEndpoint* other_member, TimePoint now) {
+void StreamSet::search_learner(const ReplicaEndpoint* other_member, TimePoint now,
+                               bool is_deferrable) {
   const bool is_urgent =
       state_.revision != 0 && std::ranges::all_of(streams_, [](const ReplicationStream& stream) {
         return stream.is_lost() || stream.get_progress().health.has_load_failed;
       });
   const Duration backoff =
       is_urgent ? std::min(search_backoff_, kMaxUrgentSearchBackoff) : search_backoff_;
-  if (search_state_ != SearchState::kIdle || now < search_start_time_ + backoff) {
+  if (search_state_ != SearchState::kIdle || now < search_start_time_ + backoff ||
+      (is_deferrable && !state_.host.try_start_seeding())) {
     return;
   }
   StandbyRequest request{.retained_workers = {state_.options.endpoint.worker},

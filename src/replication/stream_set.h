@@ -30,7 +30,9 @@ class StreamSet {
   void apply_config(TimePoint now);
   // Asks the host for one more learner, unless a search is running or the last one has just failed.
   // The learner will be on another machine than this replica, the fit receivers and `other_member`.
-  void search_learner(const ReplicaEndpoint* other_member, TimePoint now);
+  // If `is_deferrable`, the search also waits for the worker's budget.
+  void search_learner(const ReplicaEndpoint* other_member, TimePoint now,
+                      bool is_deferrable = false);
   // Asks the host for a learner in a zone that no member is in. This search neither delays that of
   // `search_learner` nor affects its status, and its learner is dismissed if the members have
   // changed.

@@ -26,5 +26,14 @@ TEST(BacklogMeterTest, LateTicksOfAWorkerWithIdleTimeAreNoBacklog) {
   }
 }
 
+TEST(BacklogMeterTest, WorkerWithoutIdleTimeIsSaturatedEvenIfNoTickRuns) {
+  BacklogMeter meter;
+  meter.record_idle_time();
+  meter.finish_interval();
+  EXPECT_FALSE(meter.is_saturated());
+  meter.finish_interval();
+  EXPECT_TRUE(meter.is_saturated());
+}
+
 }  // namespace
 }  // namespace tickwire

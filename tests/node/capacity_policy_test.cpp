@@ -61,15 +61,6 @@ TEST(CapacityPolicyTest, BacklogOverridesCostsThatPredictSpareCapacity) {
   EXPECT_GT(plan.headroom.seat, 0);
   EXPECT_EQ(plan.headroom.replacement_standby, 0);
   EXPECT_GT(plan.headroom.only_standby, 0);
-  EXPECT_LT(plan.max_encode_interval, 50ms);
-}
-
-TEST(CapacityPolicyTest, LongBacklogSkipsSnapshotsOnlyIfThatSavesTime) {
-  CapacityInput light_input = make_input(kLightGame, 11);
-  CapacityInput heavy_input = make_input(kHeavyGame, 5);
-  light_input.tick_backlog = heavy_input.tick_backlog = 1s;
-  EXPECT_EQ(plan_capacity(light_input).max_encode_interval, 100ms);
-  EXPECT_EQ(plan_capacity(heavy_input).max_encode_interval, 25ms);
 }
 
 TEST(CapacityPolicyTest, PlansRateAdmissionAndHandover) {

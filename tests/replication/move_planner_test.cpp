@@ -58,6 +58,19 @@ TEST_F(MovePlannerTest, ProbesOfAMajorityAreConfirmedIfTheWorkerReceivesNoClient
   EXPECT_EQ(get_attribution(), kNoSuspect);
 }
 
+TEST_F(MovePlannerTest, LateWorkersMakeNoPrimaryASuspectThatReceivesClients) {
+  standbys[1].health.probing_percent = 60;
+  outcome.is_slow = outcome.is_behind = true;
+  EXPECT_EQ(get_attribution(), kNoSuspect);
+  outcome.is_behind = false;
+  standbys[0].health.rank.is_behind = true;
+  EXPECT_EQ(get_attribution(), std::pair(Suspect::kPrimary, true));
+  standbys[1].health.rank.is_behind = true;
+  EXPECT_EQ(get_attribution(), kNoSuspect);
+  outcome.receives_clients = false;
+  EXPECT_EQ(get_attribution(), std::pair(Suspect::kPrimary, true));
+}
+
 TEST_F(MovePlannerTest, SlowStandbyIsASuspectOnlyIfItIsTheOnlyOne) {
   outcome.release_delay = 60ms;
   standbys[0].health.rank.is_slow = true;

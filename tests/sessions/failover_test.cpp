@@ -350,6 +350,18 @@ TEST(FailoverTest, StandbysSeeThatClientsHaveLostThePrimary) {
   EXPECT_EQ(standby.get_probing_share(cluster.now), 0);
 }
 
+TEST(FailoverTest, PlayerWithASessionAndAWaitingJoinCountsAsOneProbingClient) {
+  SessionCluster cluster;
+  cluster.join_client("alice");
+  const auto is_primary = [&](const Address& server, ByteSpan /*datagram*/) {
+    return server == cluster.get_primary().get_address();
+  };
+  cluster.join_client("bob").drops_downlink = is_primary;
+  cluster.add_client("bob").drops_uplink = is_primary;
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.replicas[1].sessions.get_probing_share(cluster.now), 0.5);
+}
+
 TEST(FailoverTest, StandbysSeeThatASeatedClientHasNotReceivedItsAdmission) {
   SessionCluster cluster;
   SessionClient& client = cluster.add_client("alice");

@@ -29,8 +29,6 @@ constexpr double kHighLoadEnd = 0.47;
 constexpr Duration kMaxFullRateQueueDelay = 13ms;
 
 constexpr Duration kMinRateInterval = Duration(1s) / kMinSnapshotRate;
-// With a smaller load of the snapshots at kMinSnapshotRate, skipping them saves too little.
-constexpr double kMinSheddableLoad = 0.15;
 
 // Above this load at the full rate, a worker is close to lowering its rate.
 constexpr double kHandoverLoad = 0.9;
@@ -106,10 +104,7 @@ Headroom get_headroom(const CapacityInput& input, double committed_load) {
 }
 
 // The costs are quantiles, so they miss the stalls of a shared host and follow a slower core late.
-// If even kMinSnapshotRate does not fit, a view that is two intervals old is better than a backlog
-// that grows to seconds.
 void plan_backlog(const CapacityInput& input, CapacityPlan& plan) {
-  plan.max_encode_interval = kMinRateInterval / 2;
   plan.is_behind = input.tick_backlog > kMinRateInterval;
   if (!plan.is_behind) {
     return;
@@ -119,11 +114,6 @@ void plan_backlog(const CapacityInput& input, CapacityPlan& plan) {
   // A backlog also follows a short pause, which must not refuse the players of admitted matches.
   plan.headroom = {.seat = plan.headroom.seat, .only_standby = plan.headroom.only_standby};
   plan.spare_capacity = 0;
-  if (input.recent_costs.snapshot * input.current.hosted.count_snapshots(kMinSnapshotRate) >
-      kMinSheddableLoad) {
-    plan.max_encode_interval =
-        std::clamp(input.tick_backlog / 2, kMinRateInterval / 2, 2 * kMinRateInterval);
-  }
 }
 
 void plan_handover(const CapacityInput& input, CapacityPlan& plan) {

@@ -52,8 +52,6 @@ struct CapacityPlan {
   int snapshot_rate_limit = kMaxSnapshotRateLimit;  // Lower while the network has a queue.
   // The worker cannot keep its schedule, whatever its costs predict. It admits nothing.
   bool is_behind = false;
-  // A primary that is behind its schedule skips snapshots, but not for longer than this.
-  Duration max_encode_interval{};
   // If set, the worker omits work that only shortens the event lag.
   bool is_highly_loaded = false;
   bool coalesces_events = false;

@@ -28,8 +28,9 @@ constexpr int kPeerMeanSampleCount = 32;
 // samples.
 constexpr double kMaxSampleScore = 3;
 constexpr double kSlowScore = 20;
+// The bounds of the time for which `was_slow_recently` outlasts the evidence.
+constexpr Duration kMinSlownessMemory = 1500ms;
 constexpr Duration kSlownessMemory = 15s;
-constexpr int kFirstTakeoverDivisor = 8;
 
 Duration get_latency_limit(Duration peer_latency) { return peer_latency * 3 / 2 + kLatencyMargin; }
 
@@ -158,8 +159,19 @@ void PeerDelay::update_slowness_score(Duration latency, TimePoint now) {
   suspicion_start_time_ = slowness_score_ > 0 ? suspicion_start_time_ : now - latency;
   slowness_score_ = std::clamp(slowness_score_ + excess, 0.0, kSlowScore);
   if (is_slow()) {
-    slow_end_time_ = now + kSlownessMemory;
+    mark_slow(now + kSlownessMemory, now);
   }
+}
+
+// The mark outlasts a fault by as long as that has lasted, because the other workers may need this
+// one's capacity. A fault that returns after the mark has expired gets the longest one.
+void PeerDelay::mark_slow(TimePoint max_end_time, TimePoint now) {
+  if (!was_slow_recently(now)) {
+    slow_start_time_ = slow_end_time_ > now - kSlownessMemory ? now - kSlownessMemory : now;
+  }
+  mark_time_ = now;
+  const TimePoint end_time = now + std::max(now - slow_start_time_, kMinSlownessMemory);
+  slow_end_time_ = std::max(slow_end_time_, std::min(end_time, max_end_time));
 }
 
 bool PeerDelay::is_suspected() const {
@@ -171,17 +183,18 @@ bool PeerDelay::is_slow() const { return slowness_score_ >= kSlowScore && is_sus
 void PeerDelay::record_handover() { slowness_score_ /= 2; }
 
 void PeerDelay::record_takeover(TimePoint now) {
-  const bool is_repeated =
-      takeover_time_ < now - kMemoryDuration && takeover_time_ > now - kSlownessMemory;
   takeover_time_ = now;
-  slow_end_time_ =
-      std::max(slow_end_time_, now + kSlownessMemory / (is_repeated ? 1 : kFirstTakeoverDivisor));
+  mark_slow(now + kSlownessMemory, now);
 }
 
 void PeerDelay::record_stall(TimePoint now) {
   if (takeover_time_ > now - kSlownessMemory) {
-    slow_end_time_ = std::max(slow_end_time_, takeover_time_ + kSlownessMemory);
+    mark_slow(takeover_time_ + kSlownessMemory, now);
   }
+}
+
+bool PeerDelay::was_slow_just_now(TimePoint now) const {
+  return mark_time_ >= now - kMinSlownessMemory;
 }
 
 bool PeerDelay::was_slow_recently(TimePoint now) const { return now <= slow_end_time_; }

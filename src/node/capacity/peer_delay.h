@@ -63,6 +63,8 @@ class PeerDelay {
   // Stays true for a while after `is_slow` or a takeover, so that a worker that has recovered by
   // handing matches over does not accept the same load again.
   [[nodiscard]] bool was_slow_recently(TimePoint now) const;
+  // True until the shortest such time has passed since the last evidence.
+  [[nodiscard]] bool was_slow_just_now(TimePoint now) const;
   // True while more probes are needed to confirm or refute a suspicion of slowness.
   [[nodiscard]] bool needs_probes(TimePoint now) const {
     return slowness_score_ > 0 || has_queue(now);
@@ -86,6 +88,7 @@ class PeerDelay {
   [[nodiscard]] Duration get_shared_delay() const;
   void record_queue(Duration delay, TimePoint now);
   void update_slowness_score(Duration latency, TimePoint now);
+  void mark_slow(TimePoint max_end_time, TimePoint now);
 
   std::map<std::string, Peer, std::less<>> peers_;  // By machine.
 
@@ -104,9 +107,11 @@ class PeerDelay {
   TimePoint score_time_ = TimePoint::min();  // The time of the score's last sample.
   Duration last_peer_latency_{};
   Duration mean_peer_latency_{};
-  int probe_sample_count_ = 0;                  // Up to the length of the mean.
-  TimePoint slow_end_time_ = TimePoint::min();  // Of `was_slow_recently`.
-  TimePoint takeover_time_ = TimePoint::min();  // The last one.
+  int probe_sample_count_ = 0;                    // Up to the length of the mean.
+  TimePoint mark_time_ = TimePoint::min();        // The last call of `mark_slow`.
+  TimePoint slow_start_time_ = TimePoint::min();  // Of the current series of marks.
+  TimePoint slow_end_time_ = TimePoint::min();    // Of `was_slow_recently`.
+  TimePoint takeover_time_ = TimePoint::min();    // The last one.
 };
 
 }  // namespace tickwire

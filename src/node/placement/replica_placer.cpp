@@ -63,6 +63,7 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
     ProbeTarget target;
     bool lacks_capacity = false;
     double score = 0;
+    bool is_loaded = false;
 
     [[nodiscard]] auto get_class() const {
       return std::tuple(lacks_capacity, target.has_machine_failed && score != kCreatorScore,
@@ -110,7 +111,8 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
                               (report->has_capacity || !constraints_.is_optional()) &&
                               accepts_rank(report->rank) && accepts_score(report->score);
     if (is_candidate) {
-      candidates_.push_back({target, !report->has_capacity, report->score});
+      candidates_.push_back({target, !report->has_capacity, report->score,
+                             report->rank.get_load() > kMaxIgnoredLoad});
     } else if (report.is_ok() && !report->is_eligible) {
       ineligible_node_ = nodes_->find_node(target.worker->node);
     } else if (report.get_status().get_code() == StatusCode::kNotFound) {
@@ -142,6 +144,14 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
     for (Candidate& candidate : candidates_) {
       candidate.target.has_machine_failed |=
           placer_.has_machine_failed(candidate.target.worker->machine);
+    }
+    // A failed machine that answers again has lost its replicas, and the others need its capacity.
+    if (!replica_.is_new_match && std::ranges::all_of(candidates_, [](const Candidate& candidate) {
+          return candidate.target.has_machine_failed || candidate.is_loaded;
+        })) {
+      for (Candidate& candidate : candidates_) {
+        candidate.target.has_machine_failed = false;
+      }
     }
     std::ranges::stable_sort(candidates_, {}, [](const Candidate& candidate) {
       return std::pair(candidate.get_class(), candidate.score);

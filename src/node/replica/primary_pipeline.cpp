@@ -11,6 +11,8 @@ namespace {
 // A longer stall moves the schedule instead of being caught up.
 constexpr Duration kMaxCatchUp = 2s;
 constexpr Duration kMaxReplicationSilence = 500ms;
+// A primary that is behind its schedule skips snapshots, but not for longer than this.
+constexpr Duration kMaxEncodeInterval = Duration(1s) / kMinSnapshotRate / 2;
 
 }  // namespace
 
@@ -105,7 +107,7 @@ void PrimaryPipeline::record_tick_end() {
   const bool has_next_tick = context_.is_simulation_slice_open && replica_.can_append_frame() &&
                              get_next_tick_time() <= context_.get_now();
   is_encode_pending_ |=
-      !has_next_tick && tick_start_time_ - last_encode_time_ >= context_.max_encode_interval;
+      !has_next_tick && tick_start_time_ - last_encode_time_ >= kMaxEncodeInterval;
   if (is_encode_pending_) {
     // Round trips start here, and not at the tick's start, so that they exclude the game's step.
     frame_timer_.start_round_trips(replica_, context_.get_now());

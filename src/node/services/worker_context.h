@@ -2,7 +2,9 @@
 #pragma once
 
 #include "match/game_protocol.h"
+#include "node/capacity/move_budget.h"
 #include "node/capacity/peer_delay.h"
+#include "node/capacity/stall_meter.h"
 #include "node/services/background_dispatcher.h"
 #include "node/services/commit_pacer.h"
 #include "node/services/service_context.h"
@@ -35,8 +37,9 @@ struct WorkerContext : ServiceContext {
   std::uint64_t last_game_id = 0;
   CommitPacer commit_pacer;
   PeerDelay peer_delay;
-  bool has_tick_backlog = false;   // The running tick should skip its snapshots.
-  Duration max_encode_interval{};  // See CapacityPlan.
+  StallMeter stall_meter{options.failure_timeout};
+  MoveBudget move_budget;
+  bool has_tick_backlog = false;  // The running tick should skip its snapshots.
   // An upper bound for the time that a datagram has waited to be read.
   Duration last_task_duration{};
   bool is_simulation_slice_open = false;  // The match that has just simulated may continue.

@@ -140,13 +140,13 @@ void SendPolicy::reset_sent_tick() {
 }
 
 SendPlan SendPolicy::plan_tick(const TickHistory& history, const LinkState& link,
-                               std::optional<Tick> oldest_event_tick) {
+                               Tick scheduled_tick, std::optional<Tick> oldest_event_tick) {
   SendPlan plan{
       .is_probe_due = link.idle_time >= kProbeInterval,
       .is_uplink_active = link.round_trip_time > 0s && link.flow < LinkFlow::kSilent,
       .allows_path_search = link.kind != LinkKind::kStalling && !context_.gateway.is_congested,
       .alternates_paths = link.alternates_paths};
-  plan_snapshot(history, link, plan);
+  plan_snapshot(history, link, scheduled_tick, plan);
   plan.events.block_mode = get_block_mode(link, plan.snapshot.has_value());
   if (plan.snapshot || plan.is_probe_due) {
     // Repeats would only lengthen the link's queue, unless a snapshot has passed the oldest event.
@@ -188,7 +188,8 @@ EventPlan SendPolicy::plan_final_events(const LinkState& link) {
   return {TailMode::kAllAlways, get_block_mode(link, /*has_snapshot=*/false)};
 }
 
-void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link, SendPlan& plan) {
+void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link,
+                               Tick scheduled_tick, SendPlan& plan) {
   const Tick tick = context_.match.get_tick();
   if (sent_tick_ == tick || baseline_ >= tick || link.flow == LinkFlow::kDown) {
     return;
@@ -221,7 +222,9 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
     const double paid_bytes = allowance * static_cast<double>(tick - *recovery_tick_);
     deficit_ = std::min(deficit_, std::max(recovery_bytes_ - paid_bytes, 0.0));
   }
-  window_ <<= elapsed;
+  // A reset of the schedule moves it back.
+  window_ <<= scheduled_tick - std::min(scheduled_tick, scheduled_tick_);
+  scheduled_tick_ = scheduled_tick;
   const bool is_limit_minimal = context_.snapshot_rate_limit == kMinSnapshotRate;
   const bool has_stale_surplus =
       !std::exchange(was_limit_minimal_, is_limit_minimal) && is_limit_minimal &&
@@ -294,6 +297,7 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   attempts_ = attempts_ << 1 | (snapshot.kind == SnapshotKind::kChained ? 0 : 1);
   window_[0] = true;
   sent_tick_ = tick;
+  sent_scheduled_tick_ = scheduled_tick;
   if (snapshot.kind == SnapshotKind::kRecovery) {
     recovery_tick_ = tick;
     recovery_end_ = std::numeric_limits<PacketNumber>::max();
@@ -429,13 +433,12 @@ bool SendPolicy::is_snapshot_due(const LinkState& link) const {
   if (!sent_tick_) {
     return true;
   }
-  const Tick tick = context_.match.get_tick();
   // Each slot of time has one snapshot.
   const auto get_slot = [&](Tick slot_tick) {
     return (slot_tick + context_.rate_phase) * context_.snapshot_rate_limit / context_.tick_rate;
   };
-  return (!context_.is_shedding() || get_slot(*sent_tick_) != get_slot(tick)) &&
-         tick - *sent_tick_ >= context_.count_ticks(get_min_interval(link));
+  return (!context_.is_shedding() || get_slot(sent_scheduled_tick_) != get_slot(scheduled_tick_)) &&
+         scheduled_tick_ - sent_scheduled_tick_ >= context_.count_ticks(get_min_interval(link));
 }
 
 // True if the previous recovery snapshot has probably arrived, in which case another would only
@@ -462,13 +465,14 @@ bool SendPolicy::is_below_min_rate(const LinkState& link, double byte_count, boo
     // worker's limit is the exception, because the rate that follows it has no slack.
     const bool is_compensated = !has_had_baseline_ && context_.is_shedding();
     window_[0] = !is_compensated &&
-                 (planned_tick_ + context_.rate_phase) * kMinSnapshotRate % context_.tick_rate <
+                 (scheduled_tick_ + context_.rate_phase) * kMinSnapshotRate % context_.tick_rate <
                      kMinSnapshotRate;
     return false;
   }
-  const bool is_gap_long = sent_tick_ && link.kind == LinkKind::kSteady &&
-                           link.flow == LinkFlow::kClear && !link.has_unsent_shards &&
-                           planned_tick_ - *sent_tick_ >= context_.count_ticks(kMaxSnapshotGap);
+  const bool is_gap_long =
+      sent_tick_ && link.kind == LinkKind::kSteady && link.flow == LinkFlow::kClear &&
+      !link.has_unsent_shards &&
+      scheduled_tick_ - sent_scheduled_tick_ >= context_.count_ticks(kMaxSnapshotGap);
   return is_gap_long || (window_ << (kMaxTickRate - context_.tick_rate)).count() < kMinSnapshotRate;
 }
 

@@ -28,9 +28,9 @@ class SendPolicy {
   void reset_sent_tick();
   void prefetch_chain() const { chain_.prefetch_entries(); }
 
-  // Plans the match's newest tick. `oldest_event_tick` is that of the client's oldest
-  // unacknowledged event.
-  SendPlan plan_tick(const TickHistory& history, const LinkState& link,
+  // Plans the match's newest tick. `scheduled_tick` is from SessionContext. `oldest_event_tick` is
+  // that of the client's oldest unacknowledged event.
+  SendPlan plan_tick(const TickHistory& history, const LinkState& link, Tick scheduled_tick,
                      std::optional<Tick> oldest_event_tick);
   // Plans the events that were saved after their tick's datagram had left.
   [[nodiscard]] static EventPlan plan_late_events(const LinkState& link);
@@ -45,7 +45,8 @@ class SendPolicy {
   [[nodiscard]] LinkStatus get_link_status(const LinkState& link) const;
 
  private:
-  void plan_snapshot(const TickHistory& history, const LinkState& link, SendPlan& plan);
+  void plan_snapshot(const TickHistory& history, const LinkState& link, Tick scheduled_tick,
+                     SendPlan& plan);
   // Returns the snapshot to send if the allowance permits it.
   [[nodiscard]] SnapshotPlan choose_preferred_snapshot(const TickHistory& history,
                                                        const LinkState& link) const;
@@ -85,7 +86,10 @@ class SendPolicy {
   std::optional<Tick> sent_tick_;
   std::optional<Tick> recovery_tick_;  // Of the newest recovery snapshot.
   PacketNumber recovery_end_ = 0;      // The number of its last shard.
-  // Bit N is set if tick `planned_tick_ - N` counts towards the minimum rate.
+  // What the schedule had reached when `planned_tick_` and `sent_tick_` were planned.
+  Tick scheduled_tick_ = 0;
+  Tick sent_scheduled_tick_ = 0;
+  // Bit N is set if tick `scheduled_tick_ - N` counts towards the minimum rate.
   std::bitset<kMaxTickRate> window_;
   // Bit N is set if the chunk N before the newest left in a snapshot that was not chained.
   std::uint64_t attempts_ = 0;

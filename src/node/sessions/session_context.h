@@ -26,6 +26,11 @@ struct SessionContext {
   [[nodiscard]] Tick count_ticks(Duration duration) const {
     return static_cast<Tick>(duration * tick_rate / 1s);
   }
+  // Returns the newest tick that the schedule has reached. Rates are counted in these, so that
+  // they hold in real time on a primary that is behind.
+  [[nodiscard]] Tick get_scheduled_tick(TimePoint now) const {
+    return std::max(match.get_tick(), count_ticks(std::max(now - start_time, Duration::zero())));
+  }
   [[nodiscard]] ConnectReply make_connect_reply() const {
     return {.replicas = replicas, .sender = replica_id, .term = term};
   }

@@ -40,7 +40,8 @@ SendPlan Session::plan_tick(const TickHistory& history, TimePoint now) {
     link.max_shard_size =
         std::min(link.max_shard_size, get_max_shard_size(secondary_link_->get_datagram_size()));
   }
-  const SendPlan plan = policy_.plan_tick(history, link, events_.find_oldest_tick(get_event_end()));
+  const SendPlan plan = policy_.plan_tick(history, link, context_.get_scheduled_tick(now),
+                                          events_.find_oldest_tick(get_event_end()));
   if (plan.is_link_limited) {
     link_.get_budget().mark_limited();
   }

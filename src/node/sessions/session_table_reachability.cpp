@@ -19,26 +19,28 @@ bool SessionTable::is_missing_clients(TimePoint now) const {
   return now - last_receive_time.value_or(now) > kMaxKeepAliveSilence;
 }
 
+// Each player counts once, even with a session and a waiting join.
 double SessionTable::get_probing_share(TimePoint now) const {
+  const auto is_probing = [&](const Session& session) {
+    // Until a client reports a stall, it probes three times as often.
+    const Duration max_age = session.is_client_stalled() ? kRecentTime : kRecentTime / 3;
+    return (session.is_client_stalled() || session.is_client_probing()) &&
+           now - session.get_receive_time() < max_age;
+  };
   std::size_t count = 0;
   std::size_t probing_count = 0;
   for (std::size_t player = 0; player < sessions_.size(); ++player) {
     if (is_connected(player)) {
-      const Session& session = *sessions_[player];
       ++count;
-      // Until a client reports a stall, it probes three times as often.
-      const Duration max_age = session.is_client_stalled() ? kRecentTime : kRecentTime / 3;
-      probing_count += (session.is_client_stalled() || session.is_client_probing()) &&
-                               now - session.get_receive_time() < max_age
-                           ? 1
-                           : 0;
+      probing_count += is_probing(*sessions_[player]) ? 1 : 0;
     }
   }
   for (const WaitingJoin& join : waiting_joins_) {
     if (is_waiting(join, now)) {
       const auto player = context_.seats.find_player(join.request.claims.player_id);
-      count += player && is_connected(*player) ? 0 : 1;
-      ++probing_count;
+      const bool has_session = player && is_connected(*player);
+      count += has_session ? 0 : 1;
+      probing_count += has_session && is_probing(*sessions_[*player]) ? 0 : 1;
     }
   }
   return static_cast<double>(probing_count) / static_cast<double>(std::max<std::size_t>(count, 1));

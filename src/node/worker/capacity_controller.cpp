@@ -65,6 +65,7 @@ void CapacityController::update() {
   update_demand();
   balancer_.update();
   const StandbyRank rank = get_rank();
+  context_.move_budget.set_behind(rank.is_behind);
   for (const auto& match : matches_) {
     match->set_rank(rank);
   }
@@ -124,7 +125,6 @@ void CapacityController::update_plan() {
   if (plan_.load_rate_limit < previous.load_rate_limit || plan_.is_behind) {
     earliest_raise_time_ = now + kRaiseDelay;
   }
-  context_.max_encode_interval = plan_.max_encode_interval;
   context_.commit_pacer.set_highly_loaded(plan_.is_highly_loaded);
   gateway_.set_highly_loaded(plan_.coalesces_events);
   gateway_.set_congested(input_.is_congested);
@@ -306,7 +306,7 @@ void CapacityController::hold_minimum_rate() {
 
 StandbyRank CapacityController::make_rank(double load) const {
   return StandbyRank::of_load(load, context_.peer_delay.was_slow_recently(context_.get_now()),
-                              plan_.is_behind);
+                              plan_.is_behind || backlog_meter_.is_saturated());
 }
 
 StandbyRank CapacityController::get_takeover_rank() const {

@@ -19,6 +19,10 @@ constexpr Duration kAcceptCooldown = 10s;
 // For the same reason, balancing does not take a worker beyond the demand that has filled it within
 // this time.
 constexpr Duration kFullWorkerCooldown = 30s;
+// Neither cooldown applies up to this load, which leaves room for that variation.
+constexpr double kMaxIdleLoad = 0.6;
+// In one kMeasurementTime, a worker searches standbys for matches with about this load.
+constexpr double kMaxSearchedLoad = 0.15;
 // An overloaded sender whose cost of a match exceeds the receiver's by this factor may have a slow
 // CPU.
 constexpr double kMinSuspectedCostFactor = 2;
@@ -62,9 +66,10 @@ LoadBalancer::LoadBalancer(WorkerContext& context, const HostedMatches& matches,
       [this](const OfferPrimaryRequest& offer, const Callback<bool>& respond) {
         const bool is_accepted = can_accept_offer(offer);
         if (is_accepted) {
-          earliest_accept_time_ = context_.get_now() + kMeasurementTime;
-          transfer_ = {offer.standby_id, ReplicaRole::kStandby,
-                       context_.get_now() + kPeerCallTimeout + kHandoverTimeout};
+          arrivals_.push_back({{offer.standby_id, ReplicaRole::kStandby,
+                                context_.get_now() + kPeerCallTimeout + kHandoverTimeout},
+                               estimate_offer_load(offer),
+                               context_.get_now() + kMeasurementTime});
           if (is_sender_cpu_suspected(offer)) {
             trial_replica_ids_.insert(offer.standby_id);
             trial_end_time_ = context_.get_now() + kAcceptCooldown;
@@ -77,7 +82,15 @@ LoadBalancer::LoadBalancer(WorkerContext& context, const HostedMatches& matches,
 void LoadBalancer::update() {
   const TimePoint now = context_.get_now();
   std::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
-  if (plan_.headroom.new_work <= 0) {
+  for (Arrival& arrival : arrivals_) {
+    if (is_open(arrival.transfer)) {
+      arrival.measurement_end_time = now + kMeasurementTime;
+    }
+  }
+  std::erase_if(arrivals_,
+                [&](const Arrival& arrival) { return arrival.measurement_end_time <= now; });
+  // A backlog, as after a pause, says nothing about the demand that fits.
+  if (plan_.headroom.new_work <= 0 && !plan_.is_behind) {
     last_full_time_ = now;
     full_demand_ = sum_demand(matches_, SeatCounting::kAdmitted);
   }
@@ -91,13 +104,16 @@ void LoadBalancer::update() {
   } else if (now >= trial_end_time_) {
     trial_replica_ids_.clear();
   }
-  if (has_open_transfer()) {
+  const bool needs_handover = reason && (*reason == HandoverReason::kSlowMachine ||
+                                         now - reason_start_time_ >= kHighLoadDelay);
+  if (is_open(transfer_)) {
     earliest_accept_time_ = std::max(earliest_accept_time_, now + kMeasurementTime);
-  } else if (reason && (*reason == HandoverReason::kSlowMachine ||
-                        now - reason_start_time_ >= kHighLoadDelay)) {
+  } else if (needs_handover && std::ranges::none_of(arrivals_, [this](const Arrival& arrival) {
+               return is_open(arrival.transfer);
+             })) {
     if (const auto candidate = select_candidate(reason == HandoverReason::kOverload)) {
       send_offer(*reason, *candidate);
-    } else if (reason != HandoverReason::kSlowMachine && now >= search_time_) {
+    } else if (reason != HandoverReason::kSlowMachine) {
       search_lighter_worker();
     }
   }
@@ -105,9 +121,18 @@ void LoadBalancer::update() {
 
 // A handover reaches only the standbys' workers. A machine that has stalled has lost its standbys
 // too, and would stay idle until new matches arrive. The new standby's worker must have room for
-// two such matches, because other workers may have chosen it too.
+// two such matches, because other workers may have chosen it too. Only a worker that is half idle
+// gets the standbys of small matches more often than once per kMeasurementTime.
 void LoadBalancer::search_lighter_worker() {
-  search_time_ = context_.get_now() + context_.draw_delay(kMeasurementTime);
+  const TimePoint now = context_.get_now();
+  const bool is_early = now < search_time_;
+  if (is_early && searched_load_ > kMaxSearchedLoad) {
+    return;
+  }
+  if (!is_early) {
+    search_time_ = now + context_.draw_delay(kMeasurementTime);
+    searched_load_ = 0;
+  }
   if (std::ranges::count_if(matches_, is_occupied_primary) < 2) {
     return;
   }
@@ -118,8 +143,10 @@ void LoadBalancer::search_lighter_worker() {
     }
     const double moved_load =
         get_moved_load(*match, costs_.get_steady_costs(), /*is_at_min_rate=*/false);
-    const double max_load = std::min(plan_.max_successor_load, kMaxLoad) - 2 * moved_load;
+    const double max_load =
+        std::min(plan_.max_successor_load, is_early ? kMaxIdleLoad : kMaxLoad) - 2 * moved_load;
     if (max_load > 0 && match->search_lighter_worker(max_load)) {
+      searched_load_ += moved_load;
       return;
     }
   }
@@ -130,7 +157,7 @@ void LoadBalancer::search_lighter_worker() {
 // load at the minimum rate, so with `is_at_min_rate` only the receiver can check its capacity.
 std::optional<LoadBalancer::Candidate> LoadBalancer::select_candidate(bool is_at_min_rate) const {
   std::optional<Candidate> best;
-  std::tuple<bool, double, double> best_rank;
+  std::tuple<bool, bool, double, double> best_rank;
   for (const auto& match : matches_) {
     if (!is_occupied_primary(match)) {
       continue;
@@ -145,9 +172,12 @@ std::optional<LoadBalancer::Candidate> LoadBalancer::select_candidate(bool is_at
     const double moved_load = get_moved_load(*match, costs, /*is_at_min_rate=*/false);
     for (const Successor& successor : match->get_replica().list_successors(context_.get_now())) {
       const double load = successor.rank.get_load() + moved_load;
-      const std::tuple rank(has_own_cost, std::max(load, plan_.load - moved_load), load);
-      if ((is_at_min_rate || load <= plan_.max_successor_load) && !successor.rank.is_degraded() &&
-          !retry_times_.contains(successor.endpoint.worker.id) && (!best || rank < best_rank)) {
+      const std::tuple rank(successor.rank.is_slow, has_own_cost,
+                            std::max(load, plan_.load - moved_load), load);
+      // A machine that has been slow is still better than less than the minimum rate.
+      if ((is_at_min_rate || (load <= plan_.max_successor_load && !successor.rank.is_slow)) &&
+          !successor.rank.is_behind && !retry_times_.contains(successor.endpoint.worker.id) &&
+          (!best || rank < best_rank)) {
         best = {match->get_id(), successor.endpoint, get_moved_load(*match, costs, is_at_min_rate),
                 has_own_cost};
         best_rank = rank;
@@ -177,7 +207,7 @@ void LoadBalancer::send_offer(HandoverReason reason, const Candidate& candidate)
         // The link of a slow machine may drop the offer, and the successor's rank has room.
         if (match != nullptr &&
             (is_accepted.is_ok() ? *is_accepted : reason == HandoverReason::kSlowMachine)) {
-          earliest_accept_time_ = now + kAcceptCooldown;
+          handover_time_ = now;
           context_.peer_delay.record_handover();
           match->request_handover({candidate.standby.id, reason, now + kHandoverTimeout});
           return;
@@ -196,16 +226,21 @@ void LoadBalancer::send_offer(HandoverReason reason, const Candidate& candidate)
 bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   const TimePoint now = context_.get_now();
   const HostedMatch* const match = find_replica(matches_, offer.standby_id);
-  if (!is_accepting_ || now < earliest_accept_time_ || has_open_transfer() || match == nullptr ||
+  if (!is_accepting_ || now < earliest_accept_time_ || is_open(transfer_) || match == nullptr ||
       match->get_replica().get_role() != ReplicaRole::kStandby ||
-      context_.peer_delay.was_slow_recently(now)) {
+      (offer.is_at_min_rate ? context_.peer_delay.was_slow_just_now(now)
+                            : context_.peer_delay.was_slow_recently(now))) {
     return false;
   }
-  // Use the higher estimate: a worker without primaries has not measured their cost, and a slower
-  // worker's cost exceeds the sender's.
-  const double load = std::max(estimate_moved_load(*match, offer.is_at_min_rate),
-                               is_sender_cpu_suspected(offer) ? 0 : offer.moved_load);
-  if (offer.is_for_high_load && now < last_full_time_ + kFullWorkerCooldown &&
+  if (!arrivals_.empty() && !has_room_beside_arrivals(offer)) {
+    return false;
+  }
+  const double load = estimate_offer_load(offer);
+  const bool stays_idle = plan_.admitted_load + load <= kMaxIdleLoad;
+  if (!stays_idle && handover_time_ > now - kAcceptCooldown) {
+    return false;
+  }
+  if (!stays_idle && offer.is_for_high_load && now < last_full_time_ + kFullWorkerCooldown &&
       plan_.admitted_load + load >
           costs_.get_recent_costs().project_load(full_demand_, kMaxSnapshotRateLimit)) {
     return false;
@@ -218,6 +253,27 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
              : (plan_.load_rate_limit == kMaxSnapshotRateLimit ||
                 offer.max_successor_load > kMaxLoad) &&
                    plan_.admitted_load + load <= offer.max_successor_load;
+}
+
+// Uses the higher estimate: a worker without primaries has not measured their cost, and a slower
+// worker's cost exceeds the sender's. Requires that the standby exists.
+double LoadBalancer::estimate_offer_load(const OfferPrimaryRequest& offer) const {
+  return std::max(
+      estimate_moved_load(*find_replica(matches_, offer.standby_id), offer.is_at_min_rate),
+      is_sender_cpu_suspected(offer) ? 0 : offer.moved_load);
+}
+
+// The cost of the arrivals is only estimated, so they count again on top of the load that already
+// includes them. A trial of a match has no such estimate, and runs alone.
+bool LoadBalancer::has_room_beside_arrivals(const OfferPrimaryRequest& offer) const {
+  double load = plan_.admitted_load + estimate_offer_load(offer);
+  for (const Arrival& arrival : arrivals_) {
+    if (trial_replica_ids_.contains(arrival.transfer.replica_id)) {
+      return false;
+    }
+    load += (is_open(arrival.transfer) ? 2 : 1) * arrival.load;
+  }
+  return !is_sender_cpu_suspected(offer) && load <= std::min(offer.max_successor_load, kMaxLoad);
 }
 
 // Only a handover can tell a slow CPU from a costly match. A sender's only match is therefore
@@ -242,10 +298,10 @@ double LoadBalancer::estimate_moved_load(const HostedMatch& match, bool is_at_mi
   return get_moved_load(match, costs, is_at_min_rate);
 }
 
-bool LoadBalancer::has_open_transfer() const {
-  const HostedMatch* const match = find_replica(matches_, transfer_.replica_id);
-  return context_.get_now() < transfer_.deadline && match != nullptr &&
-         match->get_replica().get_role() == transfer_.initial_role;
+bool LoadBalancer::is_open(const Transfer& transfer) const {
+  const HostedMatch* const match = find_replica(matches_, transfer.replica_id);
+  return context_.get_now() < transfer.deadline && match != nullptr &&
+         match->get_replica().get_role() == transfer.initial_role;
 }
 
 }  // namespace tickwire

@@ -30,8 +30,8 @@ struct OfferPrimaryRequest {
                   is_cost_confirmed, is_only_match)
 };
 
-// A worker takes part in one handover at a time, and the receiver decides by its own current load,
-// so workers that all see the same idle one cannot overload it.
+// A worker offers one primary at a time, and the receiver decides by its own current load and by
+// what it has just accepted, so workers that all see the same idle one cannot overload it.
 class LoadBalancer {
  public:
   // Serves the offers of other workers. All arguments must outlive the balancer.
@@ -49,11 +49,17 @@ class LoadBalancer {
     double moved_load = 0;
     bool has_own_cost = false;  // `moved_load` is by the match's step time, not the worker's mean.
   };
-  // The handover that this worker has offered or accepted, by its own replica of the match.
+  // A handover that this worker has offered or accepted, by its own replica of the match.
   struct Transfer {
     ReplicaId replica_id = 0;
     ReplicaRole initial_role{};
     TimePoint deadline = TimePoint::min();
+  };
+  // An accepted offer, until the worker has measured its costs with that match.
+  struct Arrival {
+    Transfer transfer;
+    double load = 0;
+    TimePoint measurement_end_time;
   };
 
   [[nodiscard]] std::optional<Candidate> select_candidate(bool is_at_min_rate) const;
@@ -62,7 +68,9 @@ class LoadBalancer {
   [[nodiscard]] bool can_accept_offer(const OfferPrimaryRequest& offer) const;
   [[nodiscard]] bool is_sender_cpu_suspected(const OfferPrimaryRequest& offer) const;
   [[nodiscard]] double estimate_moved_load(const HostedMatch& match, bool is_at_min_rate) const;
-  [[nodiscard]] bool has_open_transfer() const;
+  [[nodiscard]] double estimate_offer_load(const OfferPrimaryRequest& offer) const;
+  [[nodiscard]] bool has_room_beside_arrivals(const OfferPrimaryRequest& offer) const;
+  [[nodiscard]] bool is_open(const Transfer& transfer) const;
 
   WorkerContext& context_;
   const HostedMatches& matches_;
@@ -71,10 +79,13 @@ class LoadBalancer {
   bool is_accepting_ = true;
   std::optional<HandoverReason> reason_;  // At the last update.
   TimePoint reason_start_time_;
-  Transfer transfer_;
-  TimePoint search_time_ = TimePoint::min();  // The earliest for `search_lighter_worker`.
+  Transfer transfer_;  // The last one that this worker has offered.
+  std::vector<Arrival> arrivals_;
+  TimePoint search_time_ = TimePoint::min();  // The end of an interval of `search_lighter_worker`.
+  double searched_load_ = 0;                  // Of the matches that have searched in that interval.
   std::size_t search_index_ = 0;              // Rotates through the matches.
   TimePoint earliest_accept_time_ = TimePoint::min();
+  TimePoint handover_time_ = TimePoint::min();   // When an offer of this worker was last accepted.
   TimePoint last_full_time_ = TimePoint::min();  // When the plan last admitted no new work.
   Demand full_demand_;                           // At that time.
   std::map<WorkerId, TimePoint> retry_times_;    // Of the workers that have declined.

@@ -23,6 +23,9 @@ constexpr Duration kLoadUpdateSlack = 20ms;
 // the ticks between two snapshots at the minimum rate, or a round of all slices would take longer
 // than that.
 constexpr Duration kSimulationSliceDuration = 1ms;
+// After heartbeats, the other tasks run for this multiple of their time. Otherwise the heartbeats
+// of many late matches would leave no time for the ticks that make them unnecessary.
+constexpr int kHeartbeatPauseFactor = 9;
 
 bool is_simulation(const MatchTask& task) {
   return task.kind == MatchTask::Kind::kTick || task.kind == MatchTask::Kind::kSimulate;
@@ -319,7 +322,8 @@ void MatchTable::report_free_seats() {
 
 bool MatchTable::run_next_task() {
   const TimePoint now = context_.get_now();
-  if (next_load_update_time_ <= now) {
+  has_just_updated_load_ = next_load_update_time_ <= now;
+  if (has_just_updated_load_) {
     update_load();
     return true;
   }
@@ -331,8 +335,8 @@ bool MatchTable::run_next_task() {
       now, kMaxTaskLateness + from_seconds(get_cost_model().get_recent_costs().primary_tick));
   for (const auto& match : matches_) {
     // On a worker that is behind, a round of all matches can outlast the standbys' timeout.
-    if (match->get_heartbeat_time() < now) {
-      match->send_heartbeat();
+    if (match->get_heartbeat_time() < now && now >= next_heartbeat_time_) {
+      send_heartbeats();
       return true;
     }
     MatchTask task = match->get_next_task();
@@ -366,7 +370,23 @@ bool MatchTable::run_next_task() {
   return true;
 }
 
+// The heartbeats of one task share their datagrams, and so do the answers.
+void MatchTable::send_heartbeats() {
+  task_start_time_ = context_.get_now();
+  is_sending_heartbeats_ = true;
+  for (const auto& match : matches_) {
+    if (match->get_heartbeat_time() < task_start_time_) {
+      match->send_heartbeat();
+    }
+  }
+}
+
 void MatchTable::finish_task_measurement() {
+  if (std::exchange(is_sending_heartbeats_, false)) {
+    const TimePoint now = context_.get_now();
+    next_heartbeat_time_ = now + std::min(kHeartbeatPauseFactor * (now - task_start_time_),
+                                          context_.options.failure_timeout / 10);
+  }
   if (const std::optional<TaskWork> work = std::exchange(unmeasured_work_, std::nullopt)) {
     const Duration duration = context_.get_now() - task_start_time_;
     context_.last_task_duration = duration;
@@ -388,6 +408,10 @@ void MatchTable::finish_task_measurement() {
 }
 
 TimePoint MatchTable::get_next_deadline() const {
+  // A worker that has no other task would otherwise never record its idle time.
+  if (has_just_updated_load_) {
+    return context_.get_now();
+  }
   // The driver must call again before it waits, or the wait would count as the task's cost.
   TimePoint deadline = unmeasured_work_ ? task_start_time_ : next_load_update_time_;
   if (deadline > context_.get_now() && deadline != kNever) {

@@ -63,6 +63,7 @@ class MatchTable {
                               TimePoint store_deadline);
   Status admit_replica(const ReplicaDescription& replica);
   [[nodiscard]] TimePoint choose_match_start_time(const HostedMatch& new_match) const;
+  void send_heartbeats();
   void update_load();
   void update_traffic();
   void report_free_seats();
@@ -78,6 +79,7 @@ class MatchTable {
   HostingPolicy policy_ = HostingPolicy::kAll;
   std::vector<std::function<void()>> calibration_waiters_;  // Called after the next update.
   TimePoint next_load_update_time_ = kNever;
+  bool has_just_updated_load_ = false;
   bool has_all_clients_ = false;  // At the last update, no replica awaited a client's handshake.
   TimePoint referral_end_time_ = TimePoint::min();
   std::map<Incarnation, std::size_t> free_seat_counts_;  // As the control plane knows them.
@@ -91,6 +93,8 @@ class MatchTable {
   } slice_;
   HostedMatch* task_match_ = nullptr;  // Valid while `unmeasured_work_` is set.
   TimePoint task_start_time_;
+  bool is_sending_heartbeats_ = false;  // That is the task which has yet to be measured.
+  TimePoint next_heartbeat_time_ = TimePoint::min();  // Until then, they have no priority.
   std::uint64_t primary_tick_count_ = 0;
 };
 

@@ -25,6 +25,7 @@ class Worker::Implementation final : private PeerReceiver {
     if (now - context.get_now() > context.options.failure_timeout * 2 / 5 &&
         matches.has_running_match()) {
       context.peer_delay.record_stall(now);
+      context.stall_meter.record_stall(now - context.get_now(), now);
     }
     context.scheduler.set_now(now);
     matches.finish_task_measurement();

@@ -80,7 +80,7 @@ TimePoint SimulatedThread<Service, Io>::run_step(TimePoint now) {
   while (peer_socket_.get_next_arrival_time() <= now) {
     SimulatedDatagram datagram = peer_socket_.take_datagram();
     if (!process_.conditions.blocks_cluster_input) {
-      cpu_time_ += costs.datagram_receive;
+      cpu_time_ += costs.datagram_receive + costs.peer_byte * std::ssize(datagram.payload);
       service_->handle_peer_datagram(datagram.source, datagram.payload, get_local_time());
     }
   }

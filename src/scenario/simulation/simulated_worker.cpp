@@ -28,12 +28,23 @@ SimulatedWorker::SimulatedWorker(SimulationEnvironment& environment, ProcessCont
 SimulatedWorker::~SimulatedWorker() { service_.reset(); }
 
 TimePoint SimulatedWorker::run_task(TimePoint now) {
+  competing_work_ -= std::min(competing_work_, std::max(now - step_end_time_, Duration::zero()));
   const Duration client_input_time = deliver_client_datagrams(now);
   service_->run_next_task(get_local_time());
   send_datagrams();
+  share_core(now);
   service_->record_busy_time(cpu_time_ - now, client_input_time);
   const TimePoint arrival_time = client_socket_.get_next_arrival_time();
   return arrival_time <= now ? arrival_time : get_client_poll_time(arrival_time);
+}
+
+// The competing work runs while the worker waits, and otherwise leaves it a quarter of the core.
+void SimulatedWorker::share_core(TimePoint step_start_time) {
+  constexpr int kCompetitorCount = 3;
+  const Duration delay =
+      std::min(competing_work_, kCompetitorCount * (cpu_time_ - step_start_time));
+  competing_work_ -= delay;
+  step_end_time_ = cpu_time_ += delay;
 }
 
 // As in the runtime, client datagrams wake a worker at most once per interval.
@@ -71,9 +82,14 @@ std::unique_ptr<GameProcess> SimulatedWorker::start_game_process(std::uint64_t i
       post_message([id](Worker& worker, TimePoint now) { worker.handle_game_activity(id, now); });
     });
   };
+  const auto handle_exit = [this, id] {
+    games_.erase(id);
+    competing_work_ += environment_.options.costs.game_process_exit;
+  };
+  competing_work_ += environment_.options.costs.game_process_start;
   auto process = std::make_unique<SimulatedGameProcess>(
       SimulatedGameProcess::Host{game_, environment_.options.costs, process_.conditions, cpu_time_,
-                                 schedule_activity, [this, id] { games_.erase(id); }});
+                                 schedule_activity, handle_exit});
   games_[id] = process.get();
   return process;
 }

@@ -37,6 +37,7 @@ class SimulatedWorker final : public SimulatedThread<Worker, WorkerIo> {
   // Returns the CPU time that it has charged.
   Duration deliver_client_datagrams(TimePoint now);
   void send_datagrams();
+  void share_core(TimePoint step_start_time);
 
   GameDefinition game_;  // That of the environment, with injected load failures.
   WorkerId id_;
@@ -44,6 +45,8 @@ class SimulatedWorker final : public SimulatedThread<Worker, WorkerIo> {
   SimulatedSocket client_socket_;
   Sink client_sink_;
   std::map<std::uint64_t, SimulatedGameProcess*> games_;  // By id.
+  Duration competing_work_{};  // Of other processes on this core. See CpuCosts.
+  TimePoint step_end_time_;
 };
 
 }  // namespace tickwire

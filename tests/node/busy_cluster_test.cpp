@@ -1,0 +1,141 @@
+// A busy cluster recovers from a short fault, and a late primary keeps the minimum snapshot rate.
+#include "common/entropy.h"
+#include "node/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using testing::Each;
+using testing::Ge;
+
+// Five times the costs of a small match on a node with one core, so that a fifth of the matches
+// fill it. Most of a worker's time goes to the messages between replicas.
+constexpr CpuCosts kSmallMatchCosts{.task = 15us,
+                                    .match_tick = 75us,
+                                    .snapshot_encode = 25us,
+                                    .game_process_start = 10ms,
+                                    .game_process_exit = 10ms,
+                                    .datagram_receive = 10us,
+                                    .peer_byte = 100ns,
+                                    .send_batch = 30us};
+// Four players stand for a full match.
+constexpr CpuCosts kFullMatchCosts{.match_tick = 140us,
+                                   .snapshot_encode = 320us,
+                                   .game_process_start = 4ms,
+                                   .game_process_exit = 4ms};
+
+class BusyClusterTest : public ClusterTest {
+ protected:
+  void start_matches(int node_count, const CpuCosts& costs, int match_count,
+                     std::size_t player_count) {
+    start_cluster({.cluster = {.node_count = node_count}, .costs = costs});
+    for (int index = 0; index < match_count; ++index) {
+      MatchSpec spec = make_test_spec("match-" + std::to_string(index));
+      spec.player_capacity = player_count;
+      call<MatchStatus>(CreateMatchRequest{spec});
+      for (std::size_t player = 0; player < player_count; ++player) {
+        players.emplace_back(
+            *cluster, ClientOptions{.schema = game.schema},
+            call<IssuedToken>(IssueTokenRequest{spec.match_id, std::to_string(player)}).token);
+      }
+      cluster->run_for(40ms);
+    }
+    cluster->run_for(3s);
+    ASSERT_THAT(count_views(1s), Each(Ge(58U)));
+    events.clear();
+  }
+
+  void set_conditions_of_all_nodes(const NodeConditions& conditions) {
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      cluster->get_node(index).set_conditions(conditions);
+    }
+  }
+
+  void pause_first_node() {
+    cluster->get_node(0).set_conditions({.is_paused = true});
+    cluster->run_for(300ms);
+    cluster->get_node(0).set_conditions({});
+  }
+
+  // Each node loses half of 1.5 s, in stalls with a mean of 60 ms.
+  void stall_all_nodes() {
+    Random random(1);
+    std::vector<bool> pause_flags(static_cast<std::size_t>(cluster->get_node_count()));
+    for (int step = 0; step < 300; ++step) {
+      for (int index = 0; index < cluster->get_node_count(); ++index) {
+        pause_flags[index] = pause_flags[index] != random.draw_bool(1.0 / 12);
+        cluster->get_node(index).set_conditions({.is_paused = pause_flags[index]});
+      }
+      cluster->run_for(5ms);
+    }
+    set_conditions_of_all_nodes({});
+  }
+
+  // Returns the number of views that each player gets in the next `duration`.
+  std::vector<std::uint64_t> count_views(Duration duration) {
+    const auto list_totals = [&] {
+      std::vector<std::uint64_t> totals;
+      for (SimulatedClient& player : players) {
+        totals.push_back(player.get_client().get_stats(cluster->get_time()).view_count);
+      }
+      return totals;
+    };
+    std::vector<std::uint64_t> counts = list_totals();
+    cluster->run_for(duration);
+    std::ranges::transform(list_totals(), counts, counts.begin(), std::minus());
+    return counts;
+  }
+};
+
+TEST_F(BusyClusterTest, SmallMatchesRecoverFromAShortPauseOfOneNode) {
+  CpuCosts costs = kSmallMatchCosts;
+  costs.game_process_start = costs.game_process_exit = 25ms;
+  ASSERT_NO_FATAL_FAILURE(start_matches(4, costs, 76, 2));
+  pause_first_node();
+  cluster->run_for(9s);
+  EXPECT_THAT(count_views(1s), Each(Ge(55U)));
+  EXPECT_LE(count_events(NodeEventKind::kPrimaryChanged), 76);
+  EXPECT_EQ(count_events(NodeEventKind::kScheduleReset), 0);
+}
+
+TEST_F(BusyClusterTest, RestartedNodeTakesSmallMatchesBack) {
+  ASSERT_NO_FATAL_FAILURE(start_matches(4, kSmallMatchCosts, 76, 2));
+  cluster->get_node(0).kill();
+  cluster->run_for(1s);
+  cluster->get_node(0).restart();
+  cluster->run_for(4s);
+  EXPECT_THAT(count_views(1s), Each(Ge(55U)));
+}
+
+TEST_F(BusyClusterTest, PausedNodeTakesFullMatchesBack) {
+  ASSERT_NO_FATAL_FAILURE(start_matches(3, kFullMatchCosts, 24, 4));
+  pause_first_node();
+  cluster->run_for(4s);
+  EXPECT_THAT(count_views(1s), Each(Ge(58U)));
+}
+
+TEST_F(BusyClusterTest, StallOfAllNodesMovesFewMatches) {
+  ASSERT_NO_FATAL_FAILURE(start_matches(4, kSmallMatchCosts, 76, 2));
+  stall_all_nodes();
+  cluster->run_for(5s);
+  EXPECT_THAT(count_views(1s), Each(Ge(55U)));
+  EXPECT_LE(count_events(NodeEventKind::kPrimaryChanged), 76 / 2);
+  EXPECT_EQ(count_events(NodeEventKind::kScheduleReset), 0);
+}
+
+TEST_F(BusyClusterTest, PrimaryThatRunsHalfOfItsTicksSendsTheMinimumRate) {
+  ASSERT_NO_FATAL_FAILURE(start_matches(3, {}, 1, 4));
+  set_conditions_of_all_nodes({.extra_tick_cost = 30ms});
+  cluster->run_for(1s);
+  EXPECT_THAT(count_views(3s), Each(Ge(3 * 20U - 1)));
+}
+
+TEST_F(BusyClusterTest, WorkersThatFallBehindSendTheMinimumRate) {
+  ASSERT_NO_FATAL_FAILURE(start_matches(3, kFullMatchCosts, 24, 4));
+  set_conditions_of_all_nodes({.extra_tick_cost = 500us});
+  cluster->run_for(2s);
+  EXPECT_THAT(count_views(3s), Each(Ge(3 * 20U - 1)));
+}
+
+}  // namespace
+}  // namespace tickwire::test
