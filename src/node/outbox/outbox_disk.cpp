@@ -114,30 +114,6 @@ std::optional<OutboxContent> read_outbox_content(ArchiveStore& store,
   return content;
 }
 
-void remove_covered_files(FileSystem& files, const MatchConfig& record, OutboxContent& content) {
-  std::optional<ResultCopy> newest;
-  for (const auto& [file, copy] : content.sources) {
-    if (!copy.is_lost && copy.events == SequenceInterval{1, copy.event_count + 1} &&
-        (!newest || copy.position > newest->position)) {
-      newest = copy;
-    }
-  }
-  if (!newest || record.primary.id == 0 || content.has_io_error || content.has_damaged_file) {
-    return;
-  }
-  std::erase_if(content.sources, [&](const CopySource& source) {
-    const ResultCopy& copy = source.copy;
-    const bool is_covered = !copy.is_lost && !copy.is_over && copy.position < newest->position &&
-                            copy.position.tick <= newest->saved_tick;
-    if (!is_covered || record.has_member(copy.replica_id) ||
-        !remove_if_present(files, source.file.get_name()).is_ok()) {
-      return false;
-    }
-    content.removed_files.push_back(source.file);
-    return true;
-  });
-}
-
 Result<std::vector<UploadPage>> read_upload_pages(const FileSystem& files, const CopySource& source,
                                                   EventSequence first_event,
                                                   std::size_t byte_count) {

@@ -17,7 +17,6 @@ struct CopySource {
 // What the files of one incarnation can contribute to its result.
 struct OutboxContent {
   std::vector<CopySource> sources;
-  std::vector<OutboxFile> removed_files;  // By `remove_covered_files`.
   std::string build;
   WallTime creation_time;
   std::vector<std::string> errors;
@@ -31,10 +30,6 @@ struct OutboxContent {
 std::optional<OutboxContent> read_outbox_content(ArchiveStore& store,
                                                  std::span<const OutboxFile> files,
                                                  std::optional<JournalScan>& scan);
-// Removes the files that end within the saved ticks of another, which has every event up to its own
-// end. A standby that is removed again and again would otherwise leave one file each time. The
-// files of the replicas that `record` lists stay.
-void remove_covered_files(FileSystem& files, const MatchConfig& record, OutboxContent& content);
 // Returns the events of `source` from `first_event` on, in about `byte_count` bytes.
 Result<std::vector<UploadPage>> read_upload_pages(const FileSystem& files, const CopySource& source,
                                                   EventSequence first_event,

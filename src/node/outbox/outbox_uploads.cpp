@@ -53,12 +53,8 @@ void Outbox::finish_transfer() {
 
 void Outbox::read_content(Entry& entry, const std::shared_ptr<std::optional<JournalScan>>& scan) {
   context_.archive.submit(
-      [files = entry.files, record = entry.record.config, scan](ArchiveStore& store) {
-        std::optional<OutboxContent> content = read_outbox_content(store, files, *scan);
-        if (content) {
-          remove_covered_files(store.get_files(), record, *content);
-        }
-        return content;
+      [files = entry.files, scan](ArchiveStore& store) {
+        return read_outbox_content(store, files, *scan);
       },
       [this, &entry, scan, version = entry.version](std::optional<OutboxContent> content) {
         finish_transfer();
@@ -68,10 +64,6 @@ void Outbox::read_content(Entry& entry, const std::shared_ptr<std::optional<Jour
         }
         for (const std::string& error : std::exchange(content->errors, {})) {
           report_event(NodeEventKind::kArchiveError, entry.record.match_id, error);
-        }
-        for (const OutboxFile& file : std::exchange(content->removed_files, {})) {
-          file_count_ -= std::erase(entry.files, file);
-          entry.replicas.erase(file.replica_id);
         }
         if (entry.version == version) {
           entry.content = std::move(content);
