@@ -42,6 +42,8 @@ options=(--hostname "$address" --pgport "$PGPORT" --pgctl "$(command -v pg_ctl)"
 
 if [[ $role == monitor ]]; then
   pg_autoctl create monitor "${options[@]}"
+  # The generated rule admits only the monitor's own subnet.
+  echo "hostssl pg_auto_failover autoctl_node all scram-sha-256" >>"$PGDATA/pg_hba.conf"
   # With the default timeouts, a failover takes about a minute.
   run_sql <<'EOF'
 ALTER USER autoctl_node PASSWORD :'member_password';
@@ -61,7 +63,8 @@ pg_autoctl create postgres "${options[@]}" \
 if [[ $role == primary ]]; then
   cp "$settings_file" "$PGDATA/tickwire.conf"
   echo "include 'tickwire.conf'" >>"$PGDATA/postgresql.conf"
-  echo "hostssl tickwire tickwire all scram-sha-256" >>"$PGDATA/pg_hba.conf"
+  # A restore uses a second database.
+  echo "hostssl all tickwire all scram-sha-256" >>"$PGDATA/pg_hba.conf"
   run_sql <<'EOF'
 SELECT 'CREATE USER pgautofailover_replicator REPLICATION'
   WHERE to_regrole('pgautofailover_replicator') IS NULL \gexec
