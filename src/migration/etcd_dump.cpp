@@ -101,6 +101,11 @@ Result<EtcdDump> read_etcd_dump(const std::filesystem::path& path, const std::st
                   make_system_error("cannot open " + path.string()).get_message());
   }
   EtcdDump dump;
+  std::error_code time_error;
+  const auto file_time = std::filesystem::last_write_time(path, time_error);
+  dump.modification_time = time_error ? read_wall_clock()
+                                      : std::chrono::time_point_cast<WallTime::duration>(
+                                            std::chrono::file_clock::to_sys(file_time));
   bool has_known_key = false;
   // A dump can exceed a gigabyte, so each entry is dropped from the document once it is handled.
   const auto handle_entry = [&](int /*depth*/, Json::parse_event_t event, const Json& entry) {

@@ -23,6 +23,7 @@ struct EtcdDump {
   // By the key of a ledger bucket or a tombstone: up to this time, `expired_ranges` is incomplete.
   std::map<std::string, WallTime> eviction_times;
   std::vector<Period> periods_of_use;
+  WallTime modification_time;  // Of the dump's file.
 
   // True if etcd has forgotten which matches with this id expired after `creation_time`.
   [[nodiscard]] bool may_have_been_evicted(const std::string& match_id,

@@ -9,6 +9,7 @@
 #include "common/error.h"
 #include "migration/import_plan.h"
 #include "runtime/disk/journal_set.h"
+#include "runtime/system/system.h"
 
 namespace tickwire {
 namespace {
@@ -53,6 +54,7 @@ class Importer {
       Result<EtcdDump> dump = read_etcd_dump(options.etcd_dump_file, options.etcd_key_prefix);
       TICKWIRE_RETURN_IF_ERROR(dump);
       dump_ = *std::move(dump);
+      source_time_ = dump_.modification_time;
     }
     for (const std::filesystem::path& root : options.directories) {
       const auto directories = find_journal_directories({&root, 1});
@@ -79,6 +81,7 @@ class Importer {
     for (auto& [match_id, copies] : copies_) {
       for (PlannedMatch& match : plan_import(dump_, match_id, std::move(copies),
                                              has_cluster_stopped_, summary_.warnings)) {
+        match.report.creation_time = std::max(match.report.creation_time, source_time_);
         batch.push_back(std::move(match));
         if (batch.size() == kMaxReportsPerRequest) {
           TICKWIRE_RETURN_IF_ERROR(import_batch(std::exchange(batch, {})));
@@ -127,7 +130,12 @@ class Importer {
     summary_.match_count += batch.size();
     for (std::size_t index = 0; index < batch.size(); ++index) {
       const MatchReceipt& receipt = (*receipts)[index];
-      if (receipt.is_pruned || (receipt.is_acknowledged && receipt.is_complete)) {
+      if (receipt.is_pruned && !batch[index].report.is_unused) {
+        summary_.incomplete_results.push_back(fmt::format(
+            R"(match "{}" is not stored: the dump is older than the store's prune watermark; )"
+            "import a new dump, unless the backend has acknowledged an earlier import",
+            batch[index].report.match_id));
+      } else if (receipt.is_pruned || (receipt.is_acknowledged && receipt.is_complete)) {
         ++summary_.acknowledged_count;
       } else if (has_cluster_stopped_) {
         TICKWIRE_RETURN_IF_ERROR(import_result(batch[index], receipt.is_complete));
@@ -187,7 +195,12 @@ class Importer {
 
   void count_result(const PlannedMatch& match, const MatchLookup& lookup) {
     const StoredResult& result = lookup.result;
-    if (!lookup.match || lookup.match->is_acknowledged) {
+    if (!lookup.match) {
+      summary_.incomplete_results.push_back(
+          fmt::format(R"(match "{}" has lost its row during the import)", match.report.match_id));
+      return;
+    }
+    if (lookup.match->is_acknowledged) {
       ++summary_.acknowledged_count;
       return;
     }
@@ -212,6 +225,9 @@ class Importer {
   const StoreExecutor& execute_;
   bool has_cluster_stopped_;
   EtcdDump dump_;
+  // Dates the reports. An import of these sources is acknowledged, and so pruned, only after this
+  // time, however old its matches are.
+  WallTime source_time_ = read_wall_clock();
   std::deque<DiskFileSystem> file_systems_;
   std::map<std::string, std::vector<OldCopy>> copies_;  // Has every match id.
   MigrationSummary summary_;

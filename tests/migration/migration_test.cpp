@@ -209,6 +209,28 @@ TEST_P(ReleaseMigrationTest, RepeatedImportReturnsNoResultThatWasAcknowledgedOrP
   }
 }
 
+TEST_P(ReleaseMigrationTest, PruneBeforeTheImportDropsNoIdAndNoResult) {
+  ASSERT_EQ(call(StorePrune{1s}).match_count, 0);
+  fs::last_write_time(options.etcd_dump_file, fs::file_time_type::clock::now());
+  const std::vector<fs::path> directories = std::exchange(options.directories, {});
+  EXPECT_THAT(run_migration()->incomplete_results, IsEmpty());
+  EXPECT_EQ(call(StoreListMatches()).matches.size(), answers.size() + 1);
+  store.clear();
+  call(StorePrune{1s});
+  options.directories = directories;
+  EXPECT_THAT(run_migration()->incomplete_results, IsEmpty());
+  expect_all_answers();
+}
+
+TEST_P(ReleaseMigrationTest, DumpFromBeforeThePruneWatermarkFailsForEachUnacknowledgedMatch) {
+  time += 48h;
+  call(StorePrune{24h});
+  options.directories.clear();
+  const MigrationSummary summary = *run_migration();
+  EXPECT_EQ(summary.acknowledged_count, 1);
+  EXPECT_THAT(summary.incomplete_results, Contains(HasSubstr("watermark")).Times(answers.size()));
+}
+
 TEST_P(ReleaseMigrationTest, DumpFromBeforeTheEndOfAMatchStillGivesItsResult) {
   for (const auto& [match_id, answer] : answers.items()) {
     edit_record(match_id, [](Json& record) {
