@@ -13,6 +13,11 @@ if (($$ != 1)); then
   exec unshare --net --ipc --pid --mount-proc --kill-child "$0" "$@"
 fi
 ip link set lo up
+# The default rules trust 127.0.0.1 and the monitor's subnet, so the servers are in another one.
+monitor_address=192.0.2.4 server_address=198.51.100.1
+ip address add "$monitor_address/24" dev lo
+ip address add "$server_address/24" dev lo
+ip route change table local local "$monitor_address" dev lo src "$server_address"
 mount -t tmpfs tmpfs /dev/shm
 mount -t tmpfs tmpfs /run
 install -d -o postgres /run/postgresql
@@ -71,11 +76,12 @@ has_members() { [[ $(list_ports "$1" | wc -l) -eq $2 ]]; }
 
 run_store_command() {
   "$tickwire" store "$@" --store-password-file store-password --store-url \
-    "postgresql://tickwire@127.0.0.1:5431,127.0.0.1:5432,127.0.0.1:5433/tickwire?sslrootcert=ca.pem"
+    "postgresql://tickwire@$server_address:5431,$server_address:5432,$server_address:5433/${database:-tickwire}?sslrootcert=ca.pem"
 }
 
-openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=127.0.0.1 \
-  -addext subjectAltName=IP:127.0.0.1 -keyout server.key -out server.pem 2>openssl.log
+openssl req -x509 -newkey rsa:2048 -nodes -subj "/CN=$server_address" \
+  -addext "subjectAltName=IP:$monitor_address,IP:$server_address,DNS:$monitor_address" \
+  -keyout server.key -out server.pem 2>openssl.log
 cp server.pem ca.pem
 openssl rand -hex 16 >member-password
 openssl rand -hex 16 >store-password
@@ -83,13 +89,18 @@ chown -R postgres: .
 
 for member in 5430:monitor 5431:primary 5432:standby 5433:standby; do
   port=${member%:*}
-  run_as_member "$port" timeout 120 ./create-member.sh "${member#*:}" 127.0.0.1 127.0.0.1:5430 . \
-    >"$port.log" 2>&1
+  address=$( ((port == 5430)) && echo "$monitor_address" || echo "$server_address")
+  run_as_member "$port" timeout 120 ./create-member.sh "${member#*:}" "$address" \
+    "$monitor_address:5430" . >"$port.log" 2>&1
   start_member "$port"
   wait_until pg_isready --port "$port"
 done
 wait_until run_store_command init
 run_store_command recover >/dev/null
+# A restore uses a second database.
+wait_until has_members primary 1
+run_as_member "$(list_ports primary)" createdb --owner tickwire restored
+database=restored run_store_command init >/dev/null
 
 for signal in KILL STOP; do
   wait_until has_members secondary 2

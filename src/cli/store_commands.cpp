@@ -25,23 +25,27 @@ Status print_state(const StoreOptions& options, const StoreRequest& request, boo
   if (prints_json) {
     fmt::print("{}\n", format_json({{"store_id", format_store_id(state->store_id)},
                                     {"is_recovering", state->is_recovering},
+                                    {"is_recovery_automatic", state->is_recovery_automatic},
                                     {"prune_watermark_unix_time_s", watermark_s},
                                     {"reconciled_nodes", state->reconciled_nodes},
                                     {"unreconciled_nodes", state->unreconciled_nodes}},
                                    2));
     return {};
   }
+  const char* const manual_mode = state->is_recovering ? "on" : "off";
   const auto format_nodes = [](const std::vector<std::string>& nodes) {
     return nodes.empty() ? "none" : fmt::format("{}", fmt::join(nodes, ", "));
   };
-  fmt::print("{}",
-             format_table({{"store", describe_store_url(options.url)},
-                           {"id", format_store_id(state->store_id)},
-                           {"recovery mode", state->is_recovering ? "on" : "off"},
-                           {"pruned before",
-                            watermark_s == 0 ? "never" : fmt::format("Unix time {}", watermark_s)},
-                           {"reconciled nodes", format_nodes(state->reconciled_nodes)},
-                           {"unreconciled nodes", format_nodes(state->unreconciled_nodes)}}));
+  fmt::print(
+      "{}",
+      format_table(
+          {{"store", describe_store_url(options.url)},
+           {"id", format_store_id(state->store_id)},
+           {"recovery mode",
+            state->is_recovery_automatic ? "on, until the nodes have reconciled" : manual_mode},
+           {"pruned before", watermark_s == 0 ? "never" : fmt::format("Unix time {}", watermark_s)},
+           {"reconciled nodes", format_nodes(state->reconciled_nodes)},
+           {"unreconciled nodes", format_nodes(state->unreconciled_nodes)}}));
   return {};
 }
 
@@ -106,7 +110,7 @@ void add_store_commands(CommandLine& command_line) {
       .add_option("--older-than-days", arguments->min_age_days,
                   "The time since the acknowledgement")
       ->required()
-      ->check(CLI::Range(1, 10'000));
+      ->check(CLI::Range(static_cast<int>(kMinPruneAge / 24h), 10'000));
 }
 
 }  // namespace tickwire

@@ -15,11 +15,6 @@ using CopyGroup = std::vector<OldCopy>;  // Of one match, with the longest log f
 // Half the default time for which the old releases kept an id taken.
 constexpr Duration kMinIdReuseInterval = 12h;
 
-// For an owner without an incarnation. Every run of the import derives the same one.
-Incarnation derive_incarnation(const std::string& match_id) {
-  return XXH3_64bits(match_id.data(), match_id.size()) | 1;
-}
-
 // The match that was created last comes first.
 std::vector<CopyGroup> group_copies(std::vector<OldCopy> copies) {
   std::ranges::stable_sort(copies, std::greater(), [](const OldCopy& copy) {
@@ -217,6 +212,10 @@ class Planner {
 };
 
 }  // namespace
+
+Incarnation derive_incarnation(const std::string& match_id) {
+  return XXH3_64bits(match_id.data(), match_id.size()) | 1;
+}
 
 std::vector<PlannedMatch> plan_import(const EtcdDump& dump, const std::string& match_id,
                                       std::vector<OldCopy> copies, bool has_cluster_stopped,

@@ -14,6 +14,9 @@ struct PlannedMatch {
   std::vector<ReplicaId> contained_replica_ids{};  // Members whose logs add nothing to `copies`.
 };
 
+// For an owner without an incarnation. Every run of the import derives the same one.
+[[nodiscard]] Incarnation derive_incarnation(const std::string& match_id);
+
 // Returns the incarnations of `match_id`, with the id's owner first. `copies` are all of that id,
 // and `warnings` gets a line for each one that may matter and is left out. Unless
 // `has_cluster_stopped`, an unacknowledged match only reserves its id, as its outcome can change.

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 
 #include <deque>
+#include <set>
 
 #include "common/error.h"
 #include "migration/import_plan.h"
@@ -76,23 +77,60 @@ class Importer {
     return {};
   }
 
-  Result<MigrationSummary> import_matches() {
+  Status import_matches() {
     std::vector<PlannedMatch> batch;
     for (auto& [match_id, copies] : copies_) {
       for (PlannedMatch& match : plan_import(dump_, match_id, std::move(copies),
                                              has_cluster_stopped_, summary_.warnings)) {
         match.report.creation_time = std::max(match.report.creation_time, source_time_);
+        imported_incarnations_.insert(match.report.record.incarnation);
         batch.push_back(std::move(match));
         if (batch.size() == kMaxReportsPerRequest) {
           TICKWIRE_RETURN_IF_ERROR(import_batch(std::exchange(batch, {})));
         }
       }
     }
-    TICKWIRE_RETURN_IF_ERROR(import_batch(batch));
-    return summary_;
+    return import_batch(batch);
   }
 
+  // Accounts for each reserved id that the import has not completed, because the dump lacks it.
+  Status check_reservations() {
+    for (StoreListStaleMatches request;;) {
+      const Result<StoredMatches> page = call_store(request);
+      TICKWIRE_RETURN_IF_ERROR(page);
+      for (const StoredMatch& row : page->matches) {
+        if (row.revision == 0 && !imported_incarnations_.contains(row.record.incarnation)) {
+          TICKWIRE_RETURN_IF_ERROR(check_reservation(row.match_id, row.record.incarnation));
+        }
+        request.after_match_id = row.match_id;
+      }
+      if (!page->has_more || page->matches.empty()) {
+        return {};
+      }
+    }
+  }
+
+  MigrationSummary take_summary() { return std::move(summary_); }
+
  private:
+  // The record of an acknowledged match expires. Only release 0.4.0 lists its incarnation then.
+  Status check_reservation(const std::string& match_id, Incarnation incarnation) {
+    const Result<MatchLookup> lookup = call_store(StoreGetMatch{match_id, incarnation});
+    TICKWIRE_RETURN_IF_ERROR(lookup);
+    if (!lookup->match || lookup->result.has_copy) {
+      return {};  // A node of the new cluster has reported it.
+    }
+    ++summary_.match_count;
+    if (dump_.expired_ranges.contains(incarnation) || incarnation == derive_incarnation(match_id) ||
+        dump_.may_have_been_evicted(match_id, {})) {
+      ++summary_.acknowledged_count;
+      return call_store(StoreDeleteReservation{match_id, incarnation}).get_status();
+    }
+    summary_.incomplete_results.push_back(fmt::format(
+        R"(match "{}" has a reserved id, but neither the dump nor a directory has it)", match_id));
+    return {};
+  }
+
   template <class Request>
   Result<typename Request::Response> call_store(Request request) {
     return get_typed_response<Request>(execute_(std::move(request)));
@@ -230,6 +268,7 @@ class Importer {
   WallTime source_time_ = read_wall_clock();
   std::deque<DiskFileSystem> file_systems_;
   std::map<std::string, std::vector<OldCopy>> copies_;  // Has every match id.
+  std::set<Incarnation> imported_incarnations_;
   MigrationSummary summary_;
 };
 
@@ -239,7 +278,11 @@ Result<MigrationSummary> migrate_cluster(const MigrationOptions& options,
                                          const StoreExecutor& execute) {
   Importer importer(execute, !options.directories.empty());
   TICKWIRE_RETURN_IF_ERROR(importer.read_sources(options));
-  return importer.import_matches();
+  TICKWIRE_RETURN_IF_ERROR(importer.import_matches());
+  if (!options.directories.empty() && !options.etcd_dump_file.empty()) {
+    TICKWIRE_RETURN_IF_ERROR(importer.check_reservations());
+  }
+  return importer.take_summary();
 }
 
 }  // namespace tickwire

@@ -153,8 +153,9 @@ StoredCompletions read_completions(SqlTransaction& transaction, const ClusterRow
   const std::map<RowKey, StoredResult> results = read_complete_results(transaction, rows);
   for (const auto& [index, match_id, ordinal] : entries) {
     const auto row = rows.find({match_id, ordinal});
-    if (row != rows.end() && (row->second.has_final_record() ||
-                              (row->second.match.is_unresolved && !cluster.is_recovering))) {
+    if (row != rows.end() &&
+        (row->second.has_final_record() ||
+         (row->second.match.is_unresolved && !cluster.hides_unresolved_matches()))) {
       const auto result = results.find(row->first);
       page.entries.push_back({row->second.match, result != results.end()
                                                      ? std::optional(result->second)

@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "match/event_log.h"
+#include "replication/match_attributes.h"
 #include "store/completion_feed.h"
 #include "store/id_transfer.h"
 #include "store/match_search.h"
@@ -45,11 +46,19 @@ bool is_undated(const MatchReport& report) {
          std::ranges::all_of(report.copies, &ResultCopy::is_lost);
 }
 
+// A node that was paused can report a match as live that has been pruned since.
+bool may_be_stale(const MatchReport& report, WallTime prune_watermark) {
+  return report.activity == MatchActivity::kLive && !report.has_fresh_quorum &&
+         read_match_attributes(report.record).creation_time < prune_watermark;
+}
+
 MatchReceipt make_receipt(const MatchRow& row, std::size_t copy_count) {
   return {.has_final_record = row.has_final_record(),
           .is_acknowledged = row.match.is_acknowledged,
           .is_complete = row.is_complete,
-          .next_events = std::vector<std::optional<EventSequence>>(copy_count)};
+          .next_events = std::vector<std::optional<EventSequence>>(copy_count),
+          .has_row = true,
+          .owns_id = row.match.owns_id};
 }
 
 void refresh_live_time(SqlTransaction& transaction, const MatchReport& report, const MatchRow& row,
@@ -383,8 +392,7 @@ LockedMatch::LockedMatch(SqlTransaction& transaction, const ClusterRow& cluster,
 MatchLookup LockedMatch::get_lookup() const {
   const bool has_result = has_row() && !row_.match.is_acknowledged;
   StoredMatch match = row_.match;
-  // The outcome may be among the rows that the nodes have yet to restore.
-  match.is_unresolved &= !cluster_.is_recovering;
+  match.is_unresolved &= !cluster_.hides_unresolved_matches();
   return {has_row() ? std::optional(std::move(match)) : std::nullopt,
           has_result ? merge_uploads(uploads_, row_.match.record).result : StoredResult{},
           cluster_.is_recovering, cluster_.prune_watermark,
@@ -447,6 +455,9 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
                          report.first_report_time < cluster_.prune_watermark,
             .next_events = next_events};
   }
+  if (is_new && may_be_stale(report, cluster_.prune_watermark)) {
+    return {.next_events = next_events};
+  }
   StoredMatch& match = row_.match;
   const bool was_final = row_.has_final_record();
   bool is_changed = is_new || changes_row(report, row_);
@@ -457,7 +468,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
   }
   if (row_.has_final_record()) {
     match.is_unresolved = false;
-    if (report.is_unused || match.record.is_abandoned) {
+    if (report.is_unused) {
       row_.is_complete = true;
       set_acknowledged(true);
     }
@@ -471,7 +482,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
     });
     const MergedCopies after = merge_uploads(uploads_, row_.match.record);
     const bool has_new_content = !before.has_content_of(after);
-    if (has_new_content || before.result.has_copy != after.result.has_copy) {
+    if (has_new_content || !before.has_revision_of(after)) {
       match.result_revision = after.make_revision(match.record.incarnation, match.result_revision);
       match.read_state |= has_new_content && was_read_while_incomplete() ? kUnreadParts : 0;
       set_acknowledged(match.is_acknowledged && !has_new_content);
@@ -498,9 +509,10 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
     refresh_live_time(transaction_, report, row_, cluster_.now);
   }
   if (is_changed && (!match.owns_id || may_be_abandoned_attempt(match))) {
-    transfer_id_from_abandoned_attempt(transaction_, id_->rows);
+    transfer_id_to_successor(transaction_, id_->rows);
   }
   MatchReceipt receipt = make_receipt(row_, next_events.size());
+  receipt.is_new_row = is_new;
   if (!row_.is_complete) {
     receipt.next_events = std::move(next_events);
   }

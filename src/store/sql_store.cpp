@@ -6,15 +6,16 @@
 #include "common/error.h"
 #include "match/event_log.h"
 #include "store/completion_feed.h"
+#include "store/id_transfer.h"
 #include "store/match_pruning.h"
 #include "store/match_search.h"
+#include "store/store_recovery.h"
 
 namespace tickwire {
 namespace {
 
 // A change becomes visible some time after its transaction has read the clock.
 constexpr Duration kCursorOverlap = 2s;
-constexpr Duration kNodeRetention = 24h;
 
 Status validate_report(const MatchReport& report) {
   if (report.match_id.empty() || report.record.phase == MatchPhase::kUnresolved) {
@@ -68,6 +69,8 @@ class RequestHandler {
 
   // A heartbeat that was delayed past its run's deregistration does not undo it.
   Response operator()(const StoreHeartbeat& request) {
+    const bool has_lost_commits = has_lost_heartbeat(
+        transaction_, cluster_, {request.node, request.run_id, request.previous_time});
     transaction_.enqueue(
         R"(INSERT INTO tickwire_nodes AS stored VALUES ($1, $2, $3, $4, $5, $4, 0, 0)
            ON CONFLICT (node) DO UPDATE SET
@@ -77,7 +80,10 @@ class RequestHandler {
            WHERE stored.run_id <> $2 OR stored.is_deregistered = 0)",
         request.node, request.run_id, request.record, cluster_.now,
         cluster_.now + request.time_to_live, cluster_.now + kCursorOverlap);
-    return {std::monostate()};
+    if (has_lost_commits) {
+      start_automatic_recovery(transaction_, cluster_, request.previous_time);
+    }
+    return {HeartbeatReceipt{cluster_.now, cluster_.is_recovering, cluster_.recovery_time}};
   }
 
   Response operator()(const StoreDeregisterNode& request) {
@@ -133,6 +139,11 @@ class RequestHandler {
       TICKWIRE_RETURN_IF_ERROR(validate_report(report));
     }
     std::vector<MatchReceipt> receipts = apply_reports(transaction_, cluster_, reports);
+    for (std::size_t index = 0; index < reports.size() && !cluster_.is_recovering; ++index) {
+      if (reports[index].had_row && receipts[index].is_new_row) {
+        start_automatic_recovery(transaction_, cluster_);
+      }
+    }
     for (MatchReceipt& receipt : receipts) {
       receipt.recovery_time = cluster_.is_recovering ? cluster_.recovery_time : WallTime();
     }
@@ -158,14 +169,15 @@ class RequestHandler {
   }
 
   Response operator()(const StoreFinishReconciliation& request) {
-    transaction_.enqueue("UPDATE tickwire_nodes SET reconciliation_time = $2 WHERE node = $1",
-                         request.node, cluster_.now - request.duration);
-    return {std::monostate()};
+    return {finish_reconciliation(transaction_, cluster_, request)};
   }
 
   Response operator()(const StoreGetMatch& request) {
-    return {
-        LockedMatch(transaction_, cluster_, request.match_id, request.incarnation).get_lookup()};
+    MatchLookup lookup =
+        LockedMatch(transaction_, cluster_, request.match_id, request.incarnation).get_lookup();
+    lookup.is_recovering |=
+        !lookup.match && may_lack_rows(transaction_, cluster_, request.heartbeat);
+    return {std::move(lookup)};
   }
 
   Response operator()(const StoreReadEvents& request) {
@@ -180,6 +192,7 @@ class RequestHandler {
                     "the store is in recovery mode, so it may lack the outcomes of matches");
     }
     StoredMatches page = search_matches(transaction_, request);
+    page.is_recovering = cluster_.is_recovering;
     for (StoredMatch& match : page.matches) {
       match.is_unresolved &= !cluster_.is_recovering;
     }
@@ -253,6 +266,11 @@ class RequestHandler {
   }
 
   Response operator()(const StorePrune& request) {
+    if (cluster_.is_recovering) {
+      return Status(StatusCode::kUnavailable,
+                    "the store is in recovery mode, and a higher prune watermark could refuse "
+                    "results that the nodes have yet to upload; prune after the recovery");
+    }
     const WallTime watermark = cluster_.now - request.min_age;
     const std::size_t limit = std::clamp<std::size_t>(request.limit, 1, kMaxListedMatches);
     PruneProgress progress = prune_matches(transaction_, watermark, limit);
@@ -264,28 +282,17 @@ class RequestHandler {
     return {progress};
   }
 
+  Response operator()(const StoreDeleteReservation& request) {
+    delete_reservation(transaction_, request);
+    return {std::monostate()};
+  }
+
   Response operator()(const StoreGetState& /*request*/) {
-    StoreState state{cluster_.is_recovering, cluster_.prune_watermark, {}, {}, cluster_.store_id};
-    for (auto& [node, time] : transaction_.execute<std::string, WallTime>(
-             R"(SELECT node, reconciliation_time FROM tickwire_nodes WHERE is_deregistered = 0
-                ORDER BY node)")) {
-      (time > cluster_.recovery_time ? state.reconciled_nodes : state.unreconciled_nodes)
-          .push_back(std::move(node));
-    }
-    return {std::move(state)};
+    return {read_store_state(transaction_, cluster_)};
   }
 
   Response operator()(const StoreSetRecoveryMode& request) {
-    if (cluster_.is_recovering && !request.is_recovering) {
-      repeat_unresolved_entries(transaction_, cluster_);
-    }
-    cluster_.is_recovering = request.is_recovering;
-    if (request.is_recovering) {
-      cluster_.recovery_time = cluster_.now;
-    }
-    transaction_.enqueue("UPDATE tickwire_cluster SET is_recovering = $1, recovery_time = $2",
-                         cluster_.is_recovering, cluster_.recovery_time);
-    return (*this)(StoreGetState());
+    return {set_recovery_mode(transaction_, cluster_, request)};
   }
 
  private:

@@ -29,15 +29,33 @@ inline constexpr EventSequence kMaxDeletedEventsPerRequest = 32768;
 inline constexpr Duration kStoreSilenceTimeout = 2s;    // Without a byte on its connection.
 inline constexpr Duration kMaxStoreQueueTime = 1500ms;  // Without a free connection.
 
+// The lowest age that `tickwire store prune` accepts.
+inline constexpr Duration kMinPruneAge = 24h;
+
 // Nodes.
 
-// Registers the node, or renews its registration for `time_to_live` on the store's clock.
+// A node's last confirmed heartbeat. A store that lacks it has lost commits.
+struct ConfirmedHeartbeat {
+  std::string node;
+  std::uint64_t run_id = 0;
+  WallTime time{};  // On the store's clock. The default means that there was none.
+};
+
+struct HeartbeatReceipt {
+  WallTime heartbeat_time;
+  bool is_recovering = false;
+  WallTime recovery_time;  // When recovery mode last began.
+};
+
+// Registers the node, or renews its registration for `time_to_live` on the store's clock. Starts
+// automatic recovery mode if the store has lost the heartbeat of `previous_time`.
 struct StoreHeartbeat {
-  using Response = std::monostate;
+  using Response = HeartbeatReceipt;
   std::string node;
   std::uint64_t run_id = 0;  // Random for each run of the process.
   Bytes record;              // Opaque. Each change is sent to every node, so round the load in it.
   Duration time_to_live = 10s;
+  WallTime previous_time{};  // From the last receipt.
 };
 
 // Does nothing if another run has registered the name since.
@@ -115,13 +133,17 @@ struct MatchReport {
   std::uint64_t revision = 0;
   MatchConfig record;
   MatchActivity activity = MatchActivity::kUnknown;
-  bool is_unused = false;  // With a final record: the match acknowledges itself.
+  bool is_unused = false;  // With a final record: the backend has acknowledged the whole result.
   std::vector<ResultCopy> copies{};
   WallTime creation_time{};  // If known. Dates a match without a final record for `is_pruned`.
   // Without a creation time, a report creates no row once the store has pruned. It gets `is_pruned`
   // when the watermark passes this time, at which the reporter already knew the match.
   WallTime first_report_time{};
   std::optional<std::size_t> free_seat_count{};  // From the primary's node, with kLive.
+  // If false, kLive creates no row for a match that was created before the prune watermark.
+  bool has_fresh_quorum = true;
+  // The store has confirmed a row before. If that is missing, automatic recovery mode starts.
+  bool had_row = false;
 };
 
 struct MatchReceipt {
@@ -134,6 +156,9 @@ struct MatchReceipt {
   // holds all that the copy can contribute, which may come from another replica.
   std::vector<std::optional<EventSequence>> next_events;
   WallTime recovery_time{};  // From StoreReportMatches in recovery mode: the start of that mode.
+  bool has_row = false;
+  bool is_new_row = false;
+  bool owns_id = true;
 };
 
 // Creates missing rows, and returns one receipt for each report. It stores a copy that needs no
@@ -164,14 +189,6 @@ struct StoreUploadCopies {
   std::vector<StoreUploadCopy> uploads;
 };
 
-// Says that the store has confirmed all of the node's matches and files, in a pass that started
-// `duration` ago. `tickwire store status` shows it to an operator who has restored the store.
-struct StoreFinishReconciliation {
-  using Response = std::monostate;
-  std::string node;
-  Duration duration{};
-};
-
 struct MatchLookup {
   std::optional<StoredMatch> match;
   StoredResult result;  // Has its defaults if the match is absent or acknowledged.
@@ -186,6 +203,7 @@ struct StoreGetMatch {
   using Response = MatchLookup;
   std::string match_id;
   std::optional<Incarnation> incarnation{};
+  ConfirmedHeartbeat heartbeat{};  // If the store has lost it, an absence has `is_recovering`.
 };
 
 struct StoredEvent {
@@ -213,6 +231,7 @@ struct StoredMatches {
   std::vector<StoredMatch> matches{};  // In the bytewise order of their ids.
   bool has_more = false;
   std::string last_match_id{};  // From StoreListMatches with `has_more`: the next `after_match_id`.
+  bool is_recovering = false;   // From StoreListMatches: rows may be missing or outdated.
 };
 
 // Lists the owners of the ids. With several conditions, a page may be short or empty although
@@ -315,11 +334,18 @@ struct PruneProgress {
 };
 
 // Deletes up to `limit` matches that were acknowledged more than `min_age` ago, which
-// frees their chosen ids, and raises the prune watermark.
+// frees their chosen ids, and raises the prune watermark. Returns kUnavailable in recovery mode.
 struct StorePrune {
   using Response = PruneProgress;
   Duration min_age{};
   std::size_t limit = 100;
+};
+
+// Deletes a row that has no record and no upload, as one from `tickwire migrate --ids-only`.
+struct StoreDeleteReservation {
+  using Response = std::monostate;
+  std::string match_id;
+  Incarnation incarnation = 0;
 };
 
 struct StoreState {
@@ -329,6 +355,9 @@ struct StoreState {
   std::vector<std::string> reconciled_nodes;
   std::vector<std::string> unreconciled_nodes;
   std::uint64_t store_id = 0;
+  WallTime recovery_time{};  // When recovery mode last began.
+  // A node has started the mode, because the store had lost commits. The nodes also end it.
+  bool is_recovery_automatic = false;
 };
 
 struct StoreGetState {
@@ -338,6 +367,17 @@ struct StoreGetState {
 struct StoreSetRecoveryMode {
   using Response = StoreState;
   bool is_recovering = false;
+  // If set, the request only ends an automatic recovery mode that began at this time.
+  std::optional<WallTime> automatic_recovery_time{};
+};
+
+// Says that the store has confirmed all of the node's matches, files and event types. It is ignored
+// unless `recovery_time` is still that of a MatchReceipt, because another database may have given
+// those confirmations. The response lists the nodes only in automatic recovery mode.
+struct StoreFinishReconciliation {
+  using Response = StoreState;
+  std::string node;
+  WallTime recovery_time{};
 };
 
 using StoreRequest =
@@ -346,12 +386,12 @@ using StoreRequest =
                  StoreReadEvents, StoreListMatches, StoreListStaleMatches, StoreRecordRead,
                  StoreAcknowledge, StorePrune, StoreGetState, StoreSetRecoveryMode,
                  StoreReadCompletions, StoreGetFeedHead, StoreExchangeEventTypes, StoreUploadCopies,
-                 StoreDeletePages>;
+                 StoreDeletePages, StoreDeleteReservation>;
 
 using StoreResponse =
     std::variant<std::monostate, StoredNodes, StoredMatch, std::vector<MatchReceipt>, MatchReceipt,
                  MatchLookup, StoredEvents, StoredMatches, PruneProgress, StoreState,
-                 StoredCompletions, FeedHead, Bytes>;
+                 StoredCompletions, FeedHead, Bytes, HeartbeatReceipt>;
 
 template <class Request>
 Result<typename Request::Response> get_typed_response(Result<StoreResponse> response) {

@@ -68,7 +68,7 @@ constexpr std::array kPostgresqlStatements{
 }  // namespace
 
 ClusterRow read_cluster_row(SqlTransaction& transaction, const StoreIdentity& expected) {
-  const auto rows = transaction.execute<std::string, int, WallTime, bool, WallTime, WallTime,
+  const auto rows = transaction.execute<std::string, int, WallTime, int, WallTime, WallTime,
                                         StoreId>(
       R"(SELECT name, schema_version, tickwire_now(), is_recovering, recovery_time, prune_watermark,
                 store_id
@@ -79,8 +79,7 @@ ClusterRow read_cluster_row(SqlTransaction& transaction, const StoreIdentity& ex
                                 rows.size()));
     return {};
   }
-  const auto& [name, version, now, is_recovering, recovery_time, prune_watermark, store_id] =
-      rows.front();
+  const auto& [name, version, now, mode, recovery_time, prune_watermark, store_id] = rows.front();
   if (version != kStoreSchemaVersion) {
     transaction.fail(make_error(
         StatusCode::kUnavailable, "the store has schema version {}, but this release requires {}{}",
@@ -100,7 +99,8 @@ ClusterRow read_cluster_row(SqlTransaction& transaction, const StoreIdentity& ex
         format_store_id(store_id), format_store_id(expected.store_id),
         format_store_id(expected.store_id), get_store_id_file_name(expected.store_id)));
   }
-  return {now, is_recovering, recovery_time, prune_watermark, store_id};
+  return {now,      mode != kNoRecovery,       recovery_time, prune_watermark,
+          store_id, mode == kAutomaticRecovery};
 }
 
 void execute_schema_statements(SqlTransaction& transaction, SqlDialect dialect,

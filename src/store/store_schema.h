@@ -1,6 +1,7 @@
 // The store's tables, and the row that identifies its cluster.
 #pragma once
 
+#include "common/time.h"
 #include "store/sql_transaction.h"
 #include "store/store_id_file.h"
 
@@ -14,13 +15,28 @@ struct StoreIdentity {
   StoreId store_id = 0;
 };
 
+// In this time, every running node has reported its matches twice.
+inline constexpr Duration kReportRepeatTime = 8s;
+
 struct ClusterRow {
   WallTime now;  // The store's clock.
   bool is_recovering = false;
   WallTime recovery_time;  // When recovery mode last began.
   WallTime prune_watermark;
   StoreId store_id = 0;
+  bool is_recovery_automatic = false;
+
+  // True while an outcome may be among the rows that the nodes have yet to restore. The automatic
+  // mode lasts longer only for nodes that are down, whose matches do count as unresolved.
+  [[nodiscard]] bool hides_unresolved_matches() const {
+    return is_recovering && (!is_recovery_automatic || now < recovery_time + kReportRepeatTime);
+  }
 };
+
+// The values of tickwire_cluster.is_recovering.
+inline constexpr int kNoRecovery = 0;
+inline constexpr int kManualRecovery = 1;
+inline constexpr int kAutomaticRecovery = 2;
 
 // Fails the transaction with kUnavailable if the store has another identity or schema version.
 ClusterRow read_cluster_row(SqlTransaction& transaction, const StoreIdentity& expected);

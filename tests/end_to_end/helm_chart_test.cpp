@@ -127,6 +127,7 @@ TEST_F(HelmChartTest, PodsBecomeReadyUploadOverTlsAndDrain) {
   ASSERT_THAT(run_api_command({"match", "create", "m", "--standbys=1"}), exits_with(0));
   ASSERT_THAT(run_api_command({"match", "end", "m"}), exits_with(0));
   ASSERT_THAT(run_api_command({"match", "result", "m"}), exits_with(0));
+  ASSERT_THAT(run_api_command({"match", "acknowledge", "m"}), exits_with(0));
   for (const auto& pod : pods) {
     pod->send_signal(SIGTERM);
   }

@@ -94,11 +94,12 @@ TEST_F(NodeStopTest, RollingRestartOntoAnotherBuildLetsTheOldMatchesFinish) {
   ASSERT_TRUE(player.wait_for_progress());
   call_api<AppliedTick>(3, EndMatchRequest{"old"});
   EXPECT_EQ(player.wait_for_disconnect(), DisconnectReason::kMatchEnded);
+  EXPECT_THAT(run_api_command(3, {"match", "result", "old"}), exits_with(0, "joins=1"));
+  call_api<std::monostate>(3, AcknowledgeResultRequest{"old"});
   for (std::size_t index = 0; index < 3; ++index) {
     ASSERT_TRUE(wait_until([&] { return !cluster->is_node_running(index); }));
     EXPECT_EQ(cluster->get_node_exit_status(index), 0);
   }
-  EXPECT_THAT(run_api_command(3, {"match", "result", "old"}), exits_with(0, "joins=1"));
 }
 
 TEST_F(NodeStopTest, DrainedNodeAnswersUntilALoadBalancerCanHaveRemovedIt) {

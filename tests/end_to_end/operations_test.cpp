@@ -223,10 +223,11 @@ TEST_F(OperationsTest, NewBuildRollsOutWhileAMatchOfTheOldBuildPlaysToItsEnd) {
 
   call_api<AppliedTick>(5, EndMatchRequest{"old"});
   EXPECT_EQ(old_player.wait_for_disconnect(), DisconnectReason::kMatchEnded);
-  EXPECT_TRUE(wait_for_exit(0) && wait_for_exit(1) && wait_for_exit(2));
-  EXPECT_TRUE(new_player.wait_for_progress());
   EXPECT_THAT(call_api<MatchResult>(3, GetResultRequest{"old"}).result,
               testing::StartsWith("joins=2 "));
+  call_api<std::monostate>(3, AcknowledgeResultRequest{"old"});
+  EXPECT_TRUE(wait_for_exit(0) && wait_for_exit(1) && wait_for_exit(2));
+  EXPECT_TRUE(new_player.wait_for_progress());
 }
 
 }  // namespace

@@ -62,6 +62,7 @@ TEST_F(ReplayUploadTest, MatchesReplayWholeAfterEveryNodeWasDrainedAndReplaced) 
   const TestPlayer player(issue_token(0, "m", "p"));
   ASSERT_TRUE(player.wait_for_progress());
   const Tick early_tick = call_api<AppliedTick>(0, EndMatchRequest{"early"}).tick;
+  call_api<std::monostate>(0, AcknowledgeResultRequest{"early"});
   Tick last_tick = 0;
   for (std::size_t index = 0; index < 4; ++index) {
     if (index == 3) {
@@ -120,7 +121,7 @@ TEST_F(ReplayUploadTest, DrainFailsWhileTheStorageRefusesAndTheNextRunUploads) {
   EXPECT_THAT(http.call({.url = get_url(0) + "/metrics"}).body,
               testing::ContainsRegex("\ntickwire_replay_pending_objects [1-9]"));
   const Tick last_tick = call_api<AppliedTick>(0, EndMatchRequest{"m"}).tick;
-  call_api<MatchResult>(0, GetResultRequest{"m"});
+  call_api<std::monostate>(0, AcknowledgeResultRequest{"m"});
   stop_node(1, SIGKILL);
   EXPECT_EQ(stop_node(0, SIGTERM), 3);
   const std::string log = *read_file(cluster->get_nodes()[0].log_file);

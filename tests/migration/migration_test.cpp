@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include "migration/import_plan.h"
 #include "runtime/system/text_encoding.h"
 #include "store/memory_store.h"
 #include "store/store_fixture.h"
@@ -246,6 +247,35 @@ TEST_P(ReleaseMigrationTest, DumpFromBeforeTheEndOfAMatchStillGivesItsResult) {
 
 INSTANTIATE_TEST_SUITE_P(All, ReleaseMigrationTest, testing::Values(2, 3, 4),
                          [](const auto& test) { return fmt::format("Release0{}0", test.param); });
+
+TEST_F(MigrationTest, ReservationIsDeletedIfItsRecordHasExpiredAndReportedIfItIsUnknown) {
+  load_fixture();
+  const Incarnation acknowledged = read_etcd_dump(options.etcd_dump_file, options.etcd_key_prefix)
+                                       ->records.at("acknowledged")
+                                       .config.incarnation;
+  const auto reserve_id = [&](const std::string& match_id, Incarnation incarnation) {
+    MatchReport report{match_id, 0, {}};
+    report.record.incarnation = incarnation;
+    call(StoreReportMatches{{report}});
+  };
+  reserve_id("acknowledged", acknowledged);
+  reserve_id("early", derive_incarnation("early"));
+  reserve_id("unknown", 1);
+  delete_keys("/acknowledged");
+  Bytes value;  // A version, one entry with its end time, and an eviction time.
+  ByteWriter writer(value);
+  write_values(writer, std::uint8_t{1}, std::size_t{1}, acknowledged, AcknowledgedRange(),
+               std::int64_t{0}, std::int64_t{0});
+  Json dump = Json::parse(*read_file(options.etcd_dump_file));
+  dump.push_back({{"key", encode_standard_base64("/tickwire/expired/000")},
+                  {"value", encode_standard_base64(to_string_view(value))}});
+  write_file(options.etcd_dump_file, dump.dump());
+
+  EXPECT_THAT(run_migration()->incomplete_results, ElementsAre(HasSubstr("unknown")));
+  EXPECT_FALSE(is_id_taken("early"));
+  const std::optional<StoredMatch> row = call(StoreGetMatch{"acknowledged"}).match;
+  EXPECT_TRUE(!row || row->is_acknowledged);
+}
 
 TEST_F(MigrationTest, OrphanedCopyOfAnotherMatchIsReadableByIncarnation) {
   load_fixture();

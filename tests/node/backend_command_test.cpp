@@ -292,7 +292,7 @@ TEST_F(BackendCommandTest, FallbackAddressesOfATokenStartWithTheWitnesses) {
   EXPECT_EQ(addresses[kFirstFallbackAddressIndex + 1], match.witnesses[1].worker.client_address);
 }
 
-TEST_F(BackendCommandTest, OnlyAnUnusedMatchWithAGeneratedIdEndsAndAcknowledgesItself) {
+TEST_F(BackendCommandTest, OnlyAnUnusedMatchWithAGeneratedIdEndsByItself) {
   start_match();
   const std::string unused_id = create_match("").match_id;
   const std::string joined_id = create_match("").match_id;
@@ -306,7 +306,7 @@ TEST_F(BackendCommandTest, OnlyAnUnusedMatchWithAGeneratedIdEndsAndAcknowledgesI
 
   const MatchSummary unused = call<MatchStatus>(GetMatchRequest{unused_id}).summary;
   EXPECT_EQ(unused.phase, MatchPhase::kEnded);
-  EXPECT_TRUE(unused.is_result_acknowledged);
+  EXPECT_FALSE(unused.is_result_acknowledged);
   for (const std::string& match_id : {match.match_id, joined_id, commanded_id}) {
     EXPECT_EQ(cluster->get_record(match_id).config.phase, MatchPhase::kRunning);
   }

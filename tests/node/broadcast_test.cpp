@@ -171,6 +171,7 @@ TEST_P(BroadcastTest, CordonedNodesServeTheEndOfTheirMatchBeforeTheyExit) {
     cluster->find_node(member.worker.node).start_cordon();
   }
   const Tick last_tick = call<AppliedTick>(EndMatchRequest{"m"}, other_node_index).tick;
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, other_node_index);
   cluster->run_for(10s);
   EXPECT_EQ(read_demo(1).get_info().last_tick, last_tick);
   cluster->run_for(12s);

@@ -6,6 +6,8 @@ namespace {
 
 class DamagedFileDrainTest : public UploadTest {
  protected:
+  DamagedFileDrainTest() { stops_after_uploads = true; }
+
   static constexpr std::uint64_t kHeaderOffset = 10;
   static constexpr std::uint64_t kPageOffset = 100000;
 

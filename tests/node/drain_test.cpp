@@ -7,6 +7,8 @@ namespace {
 // Nodes 0 to 2 hold the results. The other nodes are stopped until `start_new_nodes`.
 class DrainTest : public UploadTest {
  protected:
+  DrainTest() { stops_after_uploads = true; }
+
   static constexpr int kOldNodeCount = 3;
 
   void start_old_nodes(int thread_count = 1) {

@@ -332,7 +332,13 @@ TEST_F(EventHistoryTest, HolderThatDrainsFirstPassesTheHistoryOn) {
     holder.restart();
     cluster->run_for(20ms);
     holder.start_drain();
-    ASSERT_TRUE(cluster->run_until([&] { return !holder.is_running(); }, 30s));
+    // The older events of the unacknowledged result are on no other disk.
+    ASSERT_TRUE(cluster->run_until(
+        [&] {
+          return has_ended ? holder.get_control_plane_stats().unacknowledged_result_count > 0
+                           : !holder.is_running();
+        },
+        30s));
     holder.wipe_disk();
     find_node(read_record().primary).wipe_disk();
     cluster->run_for(10s);

@@ -13,6 +13,18 @@ class LostAcknowledgementTest : public ResultTest {
     cluster->run_for(1s);
   }
 
+  // No holder's report shows it the acknowledgement.
+  void acknowledge_result_and_clear_store() {
+    cluster->get_store().set_interceptor([](int /*node_index*/, const StoreRequest& request) {
+      return StoreRequestFault{.drops_request =
+                                   std::holds_alternative<StoreReportMatches>(request)};
+    });
+    cluster->run_for(100ms);
+    acknowledge_result();
+    get_store_data().clear();
+    cluster->get_store().set_interceptor({});
+  }
+
   // Returns a holder that is down.
   SimulatedNode& acknowledge_without_one_holder() {
     SimulatedNode& holder = get_node(match.standbys.at(0));
@@ -56,8 +68,9 @@ TEST_F(LostAcknowledgementTest, ResultInTheBackupIsOfferedAgainWhileItsHoldersAr
 
 TEST_F(LostAcknowledgementTest, RunningHoldersOfferTheResultAgainAfterTheStoreIsEmptied) {
   end_match();
-  SimulatedNode& holder = acknowledge_without_one_holder();
-  get_store_data().clear();
+  SimulatedNode& holder = get_node(match.standbys.at(0));
+  holder.kill();
+  acknowledge_result_and_clear_store();
   cluster->run_for(10s);
   holder.restart();
   cluster->run_for(5s);
@@ -78,8 +91,7 @@ TEST_F(LostAcknowledgementTest, OneHolderOffersTheResultAgainWhileTheOthersAreDo
 TEST_F(LostAcknowledgementTest, UnfinishedCopyThatIsUploadedFirstDoesNotShortenTheResult) {
   SimulatedNode& standby = stop_first_standby();
   end_match();
-  acknowledge_result();
-  get_store_data().clear();
+  acknowledge_result_and_clear_store();
   standby.restart();
   cluster->run_for(15s);
   expect_repeated_result();

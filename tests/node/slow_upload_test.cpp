@@ -8,6 +8,8 @@ using testing::Each;
 
 class SlowUploadTest : public UploadTest {
  protected:
+  SlowUploadTest() { stops_after_uploads = true; }
+
   static constexpr StorePath kLongPath{.one_way_delay = 100ms, .kbit_s = 1000};
 
   void create_result(int storm_count, int node_count = 5) {

@@ -117,6 +117,7 @@ TEST_F(StaleCopyTest, MissingNodesOmitsMembersThatHaveBeenDrained) {
   play_match();
   std::ignore = get_error(SendCommandRequest{"m", "throw"});
   cluster->run_for(1s);
+  stops_after_uploads = true;
   EXPECT_THAT(drain_nodes(find_holders(), 20s), testing::Each(is_success()));
   EXPECT_THAT(expect_complete_archive().missing_nodes, IsEmpty());
 }

@@ -246,7 +246,11 @@ TEST_F(ClusterTest, CreationsThatOverlapARestoreBothKeepTheirResults) {
   set_conditions(0, {.is_partitioned = true});
   set_conditions(3, {});
   cluster->get_store().get_data().restore_backup(backup);
-  cluster->run_for(10s);
+  // The operator does not wait for the partitioned nodes.
+  cluster->run_for(5s);
+  ASSERT_EQ(count_events(NodeEventKind::kMatchStarted), 1);
+  ASSERT_TRUE(cluster->get_store().get_data().execute(StoreSetRecoveryMode{false}).is_ok());
+  cluster->run_for(5s);
   const Incarnation second = call<MatchPage>(ListMatchesRequest{}, 4).matches.at(0).incarnation;
   ASSERT_NE(second, first);
   const Tick second_end_tick = call<AppliedTick>(EndMatchRequest{"m"}, 4).tick;

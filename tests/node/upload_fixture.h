@@ -88,7 +88,13 @@ class UploadTest : public ResultTest {
     const auto have_exited = [&] {
       for (std::size_t index = 0; index < nodes.size(); ++index) {
         if (nodes[index]->is_running()) {
-          const ControlPlaneStats stats = nodes[index]->get_control_plane_stats();
+          ControlPlaneStats stats = nodes[index]->get_control_plane_stats();
+          if (stops_after_uploads && awaits_only_backend(*nodes[index])) {
+            stats.unacknowledged_result_count = 0;
+            statuses[index] = check_uploads(stats);
+            nodes[index]->shut_down();
+            continue;
+          }
           statuses[index] = check_uploads(stats);
           const MachineClock& clock = nodes[index]->get_clock();
           if (has_drain_timed_out(stats, clock.to_local(deadline),
@@ -113,8 +119,18 @@ class UploadTest : public ResultTest {
   }
 
   std::map<int, std::size_t> sent_bytes;  // Of pages, by node index. Needs `set_store_path`.
+  // For tests without a backend, whose last holder of a result would wait for its acknowledgement.
+  bool stops_after_uploads = false;
 
  private:
+  // The delay lets other nodes verify their copies first.
+  bool awaits_only_backend(const SimulatedNode& node) {
+    const ControlPlaneStats stats = node.get_control_plane_stats();
+    return stats.unacknowledged_result_count > 0 && stats.pending_upload_count == 0 &&
+           node.get_worker_stats().primary_count + node.get_worker_stats().standby_count == 0 &&
+           node.get_clock().to_local(cluster->get_time()) > stats.last_upload_time + 500ms;
+  }
+
   std::map<int, TimePoint> queue_end_times_;
   Random random_{1};
 };

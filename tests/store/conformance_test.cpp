@@ -237,11 +237,11 @@ TEST_P(StoreConformanceTest, UnprovenEventsOfADeposedPrimaryAreStoredButNotServe
   EXPECT_THAT(read_payloads(), testing::ElementsAre("1@1", "2@1", "3@1", "4@2", "5@2"));
 }
 
-TEST_P(StoreConformanceTest, AbandonedMatchAcknowledgesItself) {
+TEST_P(StoreConformanceTest, AbandonedMatchWaitsForItsAcknowledgement) {
   MatchConfig record = ended;
   record.is_abandoned = true;
-  EXPECT_EQ(upload_copy(record, make_final_copy(1, 3)), 0);
-  EXPECT_TRUE(get_match().is_acknowledged);
+  EXPECT_EQ(upload_copy(record, make_final_copy(1, 3)), 3);
+  EXPECT_FALSE(get_match().is_acknowledged);
 }
 
 TEST_P(StoreConformanceTest, AttemptThatNeverRanPassesItsIdToTheMatchThatHasRun) {
@@ -340,14 +340,16 @@ TEST_P(StoreConformanceTest, RecoveryModeRefusesNewIdsAndTracksTheNodes) {
   for (const char* const node : {"early", "late"}) {
     call(StoreHeartbeat{node, 1, {}});
   }
-  call(StoreSetRecoveryMode{true});
+  const WallTime recovery_time = call(StoreSetRecoveryMode{true}).recovery_time;
+  EXPECT_EQ(get_code(StorePrune{24h}), StatusCode::kUnavailable);
   EXPECT_EQ(get_code(StoreRegisterMatch{"new", 1, running}), StatusCode::kUnavailable);
   EXPECT_EQ(get_code(StoreRegisterMatch{"m", 1, running}), StatusCode::kOk);
   EXPECT_TRUE(call(StoreGetMatch{"new"}).is_recovering);
   EXPECT_EQ(upload_copy(ended, make_final_copy(1, 3), "lost"), 3);
 
-  call(StoreFinishReconciliation{"early", 1h});
-  call(StoreFinishReconciliation{"late", 0s});
+  call(StoreFinishReconciliation{"early"});
+  call(StoreFinishReconciliation{"late", recovery_time});
+  EXPECT_TRUE(call(StoreSetRecoveryMode{false, recovery_time}).is_recovering);
   const StoreState state = call(StoreSetRecoveryMode{false});
   EXPECT_THAT(state.reconciled_nodes, ElementsAre("late"));
   EXPECT_THAT(state.unreconciled_nodes, ElementsAre("early"));

@@ -53,6 +53,7 @@ class ControlPlane::Implementation final : private PeerReceiver {
     ++uncordon_count_;
     stopped_worker_count_ = 0;
     has_started_stopping_ = false;
+    outbox.cancel_drain();
     directory.set_state(MembershipState::kActive);
     return true;
   }
@@ -63,6 +64,17 @@ class ControlPlane::Implementation final : private PeerReceiver {
 
   [[nodiscard]] bool is_empty() const {
     return stopped_worker_count_ == context.options.worker_count && outbox.is_drained();
+  }
+
+  [[nodiscard]] ControlPlaneStats get_stats() const {
+    return final_stats_.value_or(
+        ControlPlaneStats{.outbox_file_count = outbox.get_file_count(),
+                          .pending_upload_count = outbox.get_pending_count(),
+                          .last_upload_time = outbox.get_last_upload_time(),
+                          .unacknowledged_result_count = outbox.get_unacknowledged_count(),
+                          .has_unreadable_data = outbox.has_unreadable_data(),
+                          .is_empty = is_empty(),
+                          .is_upgrading = is_upgrading()});
   }
 
   // Otherwise, overlapping requests could keep a drained node from ever becoming idle.
@@ -94,6 +106,7 @@ class ControlPlane::Implementation final : private PeerReceiver {
       router.start_drain();
     }
     if (can_stop && router.is_idle()) {
+      final_stats_ = get_stats();
       is_deregistering_ = true;
       directory.deregister([this] { is_stopped = true; });
     } else {
@@ -128,6 +141,8 @@ class ControlPlane::Implementation final : private PeerReceiver {
   bool has_started_stopping_ = false;
   bool is_draining_ = false;
   bool is_deregistering_ = false;
+  // From the start of the deregistration. Later records come from other nodes, which report them.
+  std::optional<ControlPlaneStats> final_stats_;
 };
 
 ControlPlane::ControlPlane(WorkerOptions options, const std::vector<WorkerEndpoint>& workers,
@@ -218,14 +233,6 @@ bool ControlPlane::is_ready() const { return implementation_->directory.is_ready
 
 bool ControlPlane::is_stopped() const { return implementation_->is_stopped; }
 
-ControlPlaneStats ControlPlane::get_stats() const {
-  const Outbox& outbox = implementation_->outbox;
-  return {.outbox_file_count = outbox.get_file_count(),
-          .pending_upload_count = outbox.get_pending_count(),
-          .last_upload_time = outbox.get_last_upload_time(),
-          .has_unreadable_data = outbox.has_unreadable_data(),
-          .is_empty = implementation_->is_empty(),
-          .is_upgrading = implementation_->is_upgrading()};
-}
+ControlPlaneStats ControlPlane::get_stats() const { return implementation_->get_stats(); }
 
 }  // namespace tickwire

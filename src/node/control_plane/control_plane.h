@@ -19,6 +19,8 @@ struct ControlPlaneStats {
   std::size_t pending_upload_count = 0;  // Outbox files whose data the store may lack.
   // While uploads are pending: when the store last accepted a part of one.
   TimePoint last_upload_time = TimePoint::min();
+  // During a drain: the results that a restore of the store would need from this disk.
+  std::size_t unacknowledged_result_count = 0;
   bool has_unreadable_data = false;
   bool is_empty = false;  // A drain or cordon waits for nothing but requests.
   // The node is draining, and the cluster has nodes of another build or protocol version.

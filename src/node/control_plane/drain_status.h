@@ -20,6 +20,12 @@ inline Status check_uploads(const ControlPlaneStats& stats) {
     return {StatusCode::kUnavailable,
             "the store may lack the data of unreadable files; keep this node's disk"};
   }
+  if (stats.pending_upload_count == 0 && stats.unacknowledged_result_count > 0) {
+    return make_error(StatusCode::kUnavailable,
+                      "{} unacknowledged results are on no other active node; keep this node's "
+                      "disk until the backend has acknowledged them, or the store has a backup",
+                      stats.unacknowledged_result_count);
+  }
   return stats.pending_upload_count == 0
              ? Status()
              : make_error(StatusCode::kUnavailable,

@@ -143,8 +143,7 @@ void NodeRegistration::probe_name_owner(const NodeRecord& owner) {
 }
 
 void NodeRegistration::write_record() {
-  const auto finish = [this,
-                       sequence = own_record_.sequence](const Result<std::monostate>& outcome) {
+  const auto finish = [this, sequence = own_record_.sequence](const auto& outcome) {
     stored_sequence_ = outcome.is_ok() ? sequence : stored_sequence_;
     finish_cycle(outcome.get_status());
   };
@@ -152,8 +151,15 @@ void NodeRegistration::write_record() {
   if (own_record_.state != MembershipState::kDeregistered) {
     context_.store.submit(
         StoreHeartbeat{own_record_.get_name(), run_id, encode_node_record(own_record_),
-                       std::max(kMinTimeToLive, kCyclesPerTimeToLive * cycle_interval_)},
-        finish);
+                       std::max(kMinTimeToLive, kCyclesPerTimeToLive * cycle_interval_),
+                       context_.last_heartbeat.time},
+        [this, run_id, finish](const Result<HeartbeatReceipt>& receipt) {
+          if (receipt.is_ok()) {
+            context_.last_heartbeat = {own_record_.get_name(), run_id, receipt->heartbeat_time};
+            context_.messages.handle_message(*receipt);
+          }
+          finish(receipt);
+        });
   } else if (stored_sequence_ != own_record_.sequence) {
     context_.store.submit(StoreDeregisterNode{own_record_.get_name(), run_id}, finish);
   } else {
@@ -164,7 +170,7 @@ void NodeRegistration::write_record() {
 void NodeRegistration::finish_cycle(const Status& status) {
   const TimePoint now = context_.get_now();
   if (!status.is_ok()) {
-    last_failure_time_ = now;
+    context_.last_store_failure_time = last_failure_time_ = now;
     if (is_store_available_.value_or(true)) {
       context_.io.report_event({.kind = NodeEventKind::kStoreError,
                                 .time = now,

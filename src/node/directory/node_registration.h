@@ -12,7 +12,8 @@ namespace tickwire {
 [[nodiscard]] Duration get_cycle_interval(std::size_t node_count);
 
 // Each cycle reads the changes, checks that no other process has the node's name, and then writes
-// a heartbeat. The first registration, a restart and a restored store need nothing else.
+// a heartbeat. The first registration, a restart and a restored store need nothing else. The
+// control plane's subscribers get each HeartbeatReceipt.
 class NodeRegistration {
  public:
   // The references must outlive the registration. `handle_progress` is called when `table` or a

@@ -44,17 +44,17 @@ Outbox::Outbox(ServiceContext& context, VoterRegistry& registry)
             },
             respond);
       });
+  context_.rpc.serve<VerifyRetainedResultRequest>(
+      std::bind_front(&Outbox::verify_retained_result, this));
+  context_.rpc.serve<ListUnreportedMatchesRequest>(
+      [this](const auto& request, const auto& respond) {
+        respond(list_unreported_matches(request.after_incarnation));
+      });
+  context_.messages.subscribe<HeartbeatReceipt>([this](const HeartbeatReceipt& receipt) {
+    handle_recovery_time(receipt.is_recovering ? receipt.recovery_time : WallTime());
+  });
   context_.scheduler.run_after(0s, [this] { load_files(1); });
 }
-
-void Outbox::start_drain() {
-  for (auto& [incarnation, entry] : entries_) {
-    mark_changed(entry);
-    schedule_report(entry, 0s);
-  }
-}
-
-bool Outbox::is_drained() const { return is_loaded_ && registry_.is_loaded() && pending_.empty(); }
 
 void Outbox::load_files(int attempt_number) {
   context_.archive.submit(
@@ -87,11 +87,16 @@ void Outbox::load_files(int attempt_number) {
         } else {
           context_.messages.send_to_worker(0, OpenLogsRecovered{});
         }
+        std::set<std::string> builds;
         for (auto& [incarnation, entry] : entries_) {
+          builds.insert(entry.record.config.build);
           if (!entry.list_replicas_without_file(true).empty()) {
             mark_changed(entry);
             schedule_report(entry, 0s);
           }
+        }
+        if (!has_unreadable_data_ && !builds.contains("")) {  // A file may lack its record.
+          event_types_.delete_unused_builds(builds);
         }
         poll_pass();
       });
@@ -107,6 +112,7 @@ void Outbox::add_listing(const OutboxListing& listing) {
     }
     mark_newest(entry);
     entry.has_outcome_file = true;
+    entry.has_row = true;
     entry.deletion_time = context_.get_now() + retention - std::clamp(age, Duration(), retention);
     schedule_report(entry, 0s);
   }

@@ -6,7 +6,9 @@
 #include <map>
 #include <set>
 
+#include "node/outbox/event_type_publisher.h"
 #include "node/outbox/outbox_disk.h"
+#include "node/outbox/unacknowledged_results.h"
 #include "node/voting/voter_registry.h"
 
 namespace tickwire {
@@ -18,16 +20,21 @@ class Outbox {
 
   // Has the store confirm every file again.
   void start_drain();
-  // True if the logs of earlier runs are recovered, and the store has confirmed every file and
-  // every final record. It is conclusive only once all workers have stopped.
+  void cancel_drain();
+  // True if the logs of earlier runs are recovered, and the two counts below that block a drain are
+  // 0. It is conclusive only once all workers have stopped.
   [[nodiscard]] bool is_drained() const;
   // True if this run cannot read data of earlier runs, which the store may therefore lack.
   [[nodiscard]] bool has_unreadable_data() const { return has_unreadable_data_; }
   [[nodiscard]] std::size_t get_file_count() const { return file_count_; }
-  // Counts the matches whose files or final record the store may lack.
-  [[nodiscard]] std::size_t get_pending_count() const { return pending_.size(); }
-  // The time at which the store last accepted pages or confirmed a pending match.
-  [[nodiscard]] TimePoint get_last_upload_time() const { return last_upload_time_; }
+  // Counts the matches whose files, final record or event types the store may lack.
+  [[nodiscard]] std::size_t get_pending_count() const;
+  // During a drain, counts the unacknowledged results that no other node is known to retain.
+  [[nodiscard]] std::size_t get_unacknowledged_count() const { return unacknowledged_.get_count(); }
+  // The time at which the store last accepted pages, or one of those counts fell.
+  [[nodiscard]] TimePoint get_last_upload_time() const {
+    return std::max(last_upload_time_, unacknowledged_.get_progress_time());
+  }
 
  private:
   static constexpr Duration kStoreRetryDelay = 500ms;
@@ -52,6 +59,10 @@ class Outbox {
     bool needs_content = false;  // The next report must describe the files.
     bool has_outcome_file = false;
     bool is_reported = false;
+    // These three are from the last receipt. Only the acknowledgement of a whole result counts.
+    bool has_row = false;
+    bool owns_id = true;
+    bool is_acknowledged = false;
     bool is_repeated = false;  // By `repeat_all_reports`, and not confirmed since.
     bool is_busy = false;      // A step below is in progress, and `schedule_` omits the entry.
 
@@ -105,10 +116,19 @@ class Outbox {
 
   void mark_confirmed(Entry& entry);
   void mark_newest(const Entry& entry);
+
+  void record_row_state(Entry& entry, const MatchReceipt& receipt);
+  [[nodiscard]] std::vector<PublishedRecord> list_unreported_matches(
+      Incarnation after_incarnation) const;
   void handle_recovery_time(WallTime time);
-  void start_pass();
-  // Tells the store whenever it has confirmed every entry since `pass_start_time_`.
   void poll_pass();
+  // Tells the store whenever it has confirmed every entry since the start of the pass.
+  void advance_pass();
+  void end_automatic_recovery(const Result<StoreState>& state);
+
+  void track_acknowledgement(Entry& entry, const MatchReceipt& receipt);
+  void verify_retained_result(const VerifyRetainedResultRequest& request,
+                              const Callback<bool>& respond);
 
   [[nodiscard]] MatchReport make_report(const Entry& entry) const;
   [[nodiscard]] bool is_live(const Entry& entry) const;
@@ -122,6 +142,8 @@ class Outbox {
 
   ServiceContext& context_;
   VoterRegistry& registry_;
+  EventTypePublisher event_types_{context_};
+  UnacknowledgedResults unacknowledged_{context_};
   std::map<Incarnation, Entry> entries_;
   std::set<std::pair<TimePoint, Incarnation>> schedule_;
   std::set<Incarnation> pending_;
@@ -132,7 +154,8 @@ class Outbox {
   std::size_t file_count_ = 0;
   TimePoint last_upload_time_ = TimePoint::min();
   std::set<Incarnation> unconfirmed_;  // In the current pass.
-  std::optional<TimePoint> pass_start_time_;
+  bool has_started_pass_ = false;
+  TimePoint recovery_start_time_;                // When this node noticed `recovery_time_`.
   WallTime recovery_time_;                       // The newest in a receipt.
   std::deque<std::function<void()>> transfers_;  // Those that have not started.
   std::size_t transfer_count_ = 0;
@@ -144,6 +167,7 @@ class Outbox {
   TimePoint batch_time_ = kNever;
   TimePoint retry_time_ = TimePoint::min();
   bool is_loaded_ = false;
+  bool is_draining_ = false;
   bool is_reporting_ = false;
   bool has_store_error_ = false;
   bool has_unreadable_data_ = false;

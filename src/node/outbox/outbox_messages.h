@@ -3,7 +3,7 @@
 
 #include "journal/outbox_file.h"
 #include "node/services/peer_messages.h"
-#include "replication/match_config.h"
+#include "node/voting/published_record.h"
 
 namespace tickwire {
 
@@ -34,6 +34,28 @@ struct ReadArchivedHistoryRequest {
   EventSequence end = 0;
   std::size_t byte_count = 0;
   TICKWIRE_FIELDS(match_id, incarnation, history_term, first, end, byte_count)
+};
+
+// To a control plane. The response is true if its node is not stopping, and retains an intact copy
+// of the whole result.
+struct VerifyRetainedResultRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kVerifyRetainedResult;
+  using Response = bool;
+
+  Incarnation incarnation = 0;
+  TICKWIRE_FIELDS(incarnation)
+};
+
+inline constexpr std::size_t kMaxUnreportedMatchesPerResponse = 32;
+
+// To a control plane. The response has its matches with a generated id for which the store has
+// confirmed no row to it, in the order of their incarnations.
+struct ListUnreportedMatchesRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kListUnreportedMatches;
+  using Response = std::vector<PublishedRecord>;
+
+  Incarnation after_incarnation = 0;
+  TICKWIRE_FIELDS(after_incarnation)
 };
 
 // From a worker to its control plane, when a closed replica's files are durable.

@@ -1,7 +1,7 @@
 // Decides when each entry is reported to the store, and acts on its receipt.
 #include <algorithm>
 
-#include "node/directory/node_registration.h"
+#include "match/match_id.h"
 #include "node/outbox/outbox.h"
 
 namespace tickwire {
@@ -13,8 +13,6 @@ constexpr Duration kRejectionRetryDelay = 10s;
 constexpr Duration kReportIntervalPerMatch = 100ms;
 // These retained matches are exempt from that bound.
 constexpr std::size_t kNewestMatchCount = 8;
-constexpr Duration kMinPassInterval = 5s;
-constexpr int kHeartbeatsPerPass = 2;
 
 }  // namespace
 
@@ -109,6 +107,7 @@ void Outbox::send_batch() {
 }
 
 void Outbox::handle_receipt(Entry& entry, const MatchReceipt& receipt) {
+  record_row_state(entry, receipt);
   if (receipt.has_final_record && !entry.record.is_final()) {
     fetch_record(entry);
     return;
@@ -143,6 +142,7 @@ void Outbox::handle_receipt(Entry& entry, const MatchReceipt& receipt) {
     keep_files(entry, receipt.is_pruned);
     return;
   }
+  track_acknowledgement(entry, receipt);
   mark_confirmed(entry);
   if (!entry.needs_content) {
     entry.content.reset();
@@ -209,39 +209,14 @@ void Outbox::mark_confirmed(Entry& entry) {
   }
 }
 
-// The operator waits for a pass that has started in recovery mode.
-void Outbox::handle_recovery_time(WallTime time) {
-  if (std::exchange(recovery_time_, time) != time && time != WallTime() && pass_start_time_) {
-    start_pass();
-    repeat_all_reports();
-  }
-}
-
-void Outbox::start_pass() {
-  pass_start_time_ = context_.get_now();
-  for (const auto& [incarnation, entry] : entries_) {
-    unconfirmed_.insert(incarnation);
-  }
-}
-
-void Outbox::poll_pass() {
-  std::erase_if(unconfirmed_, [&](Incarnation key) { return !entries_.contains(key); });
-  if (unconfirmed_.empty() && registry_.is_loaded()) {
-    if (pass_start_time_) {
-      context_.store.submit(StoreFinishReconciliation{context_.options.endpoint.node,
-                                                      context_.get_now() - *pass_start_time_},
-                            [](const Result<std::monostate>& /*response*/) {});
-    }
-    start_pass();
-  }
-  const Duration interval =
-      kHeartbeatsPerPass * get_cycle_interval(context_.nodes->get_nodes().size());
-  context_.scheduler.run_after(std::max(kMinPassInterval, interval), [this] { poll_pass(); });
-}
-
 MatchReport Outbox::make_report(const Entry& entry) const {
   MatchReport report{entry.record.match_id, entry.record.revision, entry.record.config,
                      is_live(entry) ? MatchActivity::kLive : MatchActivity::kUnknown};
+  report.is_unused = entry.is_acknowledged;
+  report.has_fresh_quorum = false;
+  // A chosen id is registered before its first record.
+  report.had_row =
+      entry.has_row || (entry.record.revision > 0 && !is_generated_match_id(entry.record.match_id));
   report.first_report_time = entry.first_report_time.value_or(WallTime());
   for (const auto& [worker_index, counts] : free_seat_counts_) {
     if (const auto count = counts.find(entry.get_incarnation()); count != counts.end()) {
@@ -283,6 +258,7 @@ Duration Outbox::handle_store_status(const Status& status) {
     report_event(NodeEventKind::kStoreError, {}, "cannot report matches: " + status.get_message());
   }
   if (status.get_code() == StatusCode::kUnavailable) {
+    context_.last_store_failure_time = context_.get_now();
     retry_time_ = context_.get_now() + context_.draw_delay(kStoreRetryDelay);
     return 0s;
   }

@@ -12,7 +12,9 @@ bool is_match_unused(const Match& match, Tick tick) {
   return !match.get_seat_table().has_had_client() &&
          !match.get_command_table().has_applied_command() &&
          tick >= static_cast<Tick>(kUnusedMatchTimeout / 1s * spec.tick_rate) &&
-         is_generated_match_id(spec.match_id);
+         is_generated_match_id(spec.match_id) &&
+         std::ranges::none_of(match.get_seat_table().get_reservations(),
+                              [&](const auto& entry) { return entry.second > tick; });
 }
 
 MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, ReplicaId replica_id,
@@ -36,7 +38,7 @@ void MatchRunner::fill_frame(Frame& frame, std::span<const GameCrash> crashes) {
   backend_queue_.fill_frame(frame, crashes);
   sessions_.fill_frame(frame, context_.get_now());
   frame.has_end_request |= frame.seat_changes.empty() && frame.backend_commands.empty() &&
-                           is_match_unused(*match_, frame.tick);
+                           frame.reservations.empty() && is_match_unused(*match_, frame.tick);
   match_->add_ai_players(frame);
   match_->prepare_frame(frame);
 }

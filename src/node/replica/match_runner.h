@@ -17,7 +17,7 @@ namespace tickwire {
 class BroadcastPublisher;
 
 // True if `match` has a generated id, and has had neither a join nor a command by `tick`, which is
-// at least kUnusedMatchTimeout after its start. Its backend then has never learned that id.
+// at least kUnusedMatchTimeout after its start, and no seat is reserved.
 [[nodiscard]] bool is_match_unused(const Match& match, Tick tick);
 
 class MatchRunner {

@@ -1,16 +1,9 @@
 #include "node/requests/event_type_cache.h"
 
 namespace tickwire {
-namespace {
-
-constexpr Duration kPublicationInterval = std::chrono::minutes(5);
-constexpr Duration kRetryDelay = 10s;
-
-}  // namespace
 
 EventTypeCache::EventTypeCache(ServiceContext& context) : context_(context) {
   layouts_by_build_[context_.game.build] = list_event_layouts(*context_.game.schema);
-  context_.scheduler.run_after(0s, [this] { publish_layouts(); });
 }
 
 const EventLayouts* EventTypeCache::find_layouts(const std::string& build) const {
@@ -35,16 +28,6 @@ void EventTypeCache::load_layouts(const std::string& build, Callback<Status> cal
       callback({});
     }
   });
-}
-
-void EventTypeCache::publish_layouts() {
-  const std::string& build = context_.game.build;
-  context_.store.submit(StoreExchangeEventTypes{build, serialize(layouts_by_build_.at(build))},
-                        [this](const Result<Bytes>& response) {
-                          context_.scheduler.run_after(
-                              response.is_ok() ? kPublicationInterval : kRetryDelay,
-                              [this] { publish_layouts(); });
-                        });
 }
 
 }  // namespace tickwire

@@ -8,7 +8,6 @@ namespace tickwire {
 
 class EventTypeCache {
  public:
-  // Writes this node's types to the store, and repeats that for the case of a restore.
   explicit EventTypeCache(ServiceContext& context);
 
   // Returns null unless `load_layouts` has succeeded for `build`, or it is this node's.
@@ -16,8 +15,6 @@ class EventTypeCache {
   void load_layouts(const std::string& build, Callback<Status> callback);
 
  private:
-  void publish_layouts();
-
   ServiceContext& context_;
   std::map<std::string, EventLayouts> layouts_by_build_;
 };

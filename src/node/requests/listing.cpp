@@ -1,25 +1,10 @@
 #include "node/requests/listing.h"
 
 #include "node/directory/node_health.h"
-#include "node/requests/results.h"
 #include "node/services/scatter_gather.h"
 
 namespace tickwire {
 namespace {
-
-ControlResponse make_match_page(const Result<StoredMatches>& stored) {
-  if (!stored.is_ok()) {
-    return {stored.get_status()};
-  }
-  MatchPage page{.has_more = stored->has_more, .next_after_match_id = stored->last_match_id};
-  for (const StoredMatch& row : stored->matches) {
-    MatchSummary& summary = page.matches.emplace_back(summarize_row(row));
-    if (summary.phase == MatchPhase::kRunning) {
-      summary.free_seat_count = row.free_seat_count;
-    }
-  }
-  return {.body = std::move(page)};
-}
 
 // The workers of one node that are in a page.
 struct WorkerRange {
@@ -61,16 +46,6 @@ std::pair<std::vector<WorkerRange>, std::string> select_workers(const NodeList& 
 }
 
 }  // namespace
-
-void list_matches(ServiceContext& context, const ListMatchesRequest& request,
-                  const OperationPointer& operation) {
-  context.store.submit(StoreListMatches{request.after_match_id, request.limit, request.filter},
-                       [=, &context](const Result<StoredMatches>& stored) {
-                         operation->respond_or_retry(
-                             [=, &context] { list_matches(context, request, operation); },
-                             make_match_page(stored));
-                       });
-}
 
 void list_workers(ServiceContext& context, const ListWorkersRequest& request,
                   const OperationPointer& operation) {

@@ -6,8 +6,6 @@
 namespace tickwire {
 
 // Both complete `operation`.
-void list_matches(ServiceContext& context, const ListMatchesRequest& request,
-                  const OperationPointer& operation);
 void list_workers(ServiceContext& context, const ListWorkersRequest& request,
                   const OperationPointer& operation);
 

@@ -16,7 +16,7 @@ class Resolution : public std::enable_shared_from_this<Resolution> {
              Callback<const ResolvedMatch&> callback)
       : context_(context),
         locator_(locator),
-        key_{query.match_id, query.incarnation},
+        key_{query.match_id, query.incarnation, context.last_heartbeat},
         waits_for_row_(query.waits_for_row),
         is_creation_(query.is_creation),
         callback_(std::move(callback)) {}
@@ -63,12 +63,23 @@ class Resolution : public std::enable_shared_from_this<Resolution> {
     store_status_ = lookup.get_status();
     if (lookup.is_ok()) {
       lookup_ = *std::move(lookup);
+      if (may_have_been_pruned()) {
+        lookup_->match.reset();
+      }
     }
     if (const StoredMatch* const row = find_row();
         row != nullptr && row->owns_id && row->revision > 0) {
       locator_.cache_record({key_.match_id, row->revision, row->record});
     }
     evaluate_answers();
+  }
+
+  // A restore can bring back a pruned row, whose id a match that is not reported yet has reused.
+  [[nodiscard]] bool may_have_been_pruned() const {
+    const StoredMatch* const row = find_row();
+    return row != nullptr && lookup_->is_recovering && !key_.incarnation &&
+           !is_generated_match_id(key_.match_id) && row->record.is_final() &&
+           row->record.end_time + kMinPruneAge < context_.io.get_wall_time();
   }
 
   void evaluate_answers() {
@@ -84,12 +95,29 @@ class Resolution : public std::enable_shared_from_this<Resolution> {
                               key_.match_id, key_.incarnation ? " with this incarnation" : "")});
     } else if (!located_) {
       query_voters();
+    } else if (row != nullptr && located_->state != LocatedState::kUnknown &&
+               located_->record.config.incarnation != row->record.incarnation) {
+      locate_owner(row->record.incarnation);
     } else if (located_->state == LocatedState::kRunning || store_status_ ||
                (located_->state != LocatedState::kUnknown && is_row_overdue_)) {
       pass_result(describe_located_match());
     } else {
       read_row();
     }
+  }
+
+  // The store's owner of the id overrules the incarnation that the nodes have named.
+  void locate_owner(Incarnation incarnation) {
+    if (lookup_->is_recovering) {
+      pass_result(
+          {.error = make_error(StatusCode::kUnavailable, R"(two matches have the id "{}", and {})",
+                               key_.match_id, describe_store_answer())});
+      return;
+    }
+    key_.incarnation = incarnation;
+    located_.reset();
+    has_queried_voters_ = false;
+    query_voters();
   }
 
   // A row can be missing because it was not written yet, or because the store has lost it.

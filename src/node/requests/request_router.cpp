@@ -79,7 +79,7 @@ void RequestRouter::start_operation(ControlRequest request, Callback<ControlResp
   const auto operation = std::make_shared<Operation>(context_, std::move(respond));
   operation->schedule_timeout();
   if (const auto* const matches = std::get_if<ListMatchesRequest>(&request)) {
-    list_matches(context_, *matches, operation);
+    lister_.list_matches(*matches, operation);
   } else if (const auto* const workers = std::get_if<ListWorkersRequest>(&request)) {
     list_workers(context_, *workers, operation);
   } else if (auto* const creation = std::get_if<CreateMatchRequest>(&request)) {

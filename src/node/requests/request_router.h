@@ -4,6 +4,7 @@
 #include "node/placement/replica_placer.h"
 #include "node/requests/completion_reader.h"
 #include "node/requests/event_reader.h"
+#include "node/requests/match_lister.h"
 #include "node/services/control.h"
 #include "node/services/match_location.h"
 
@@ -36,6 +37,7 @@ class RequestRouter {
   ServiceContext& context_;
   MatchLocator& locator_;
   ReplicaPlacer placer_;
+  MatchLister lister_{context_};
   CompletionReader completions_{context_};
   EventReader events_{context_, locator_};
   std::size_t operation_count_ = 0;

@@ -47,6 +47,8 @@ enum class RpcMethod : std::uint8_t {
   kCompareSpec = 100,
   kOfferHistory = 110,
   kReadArchivedHistory = 111,
+  kVerifyRetainedResult = 112,
+  kListUnreportedMatches = 113,
   kServeRequest = 120,
   kListSegments = 140,
   kReadSegmentPart = 141,

@@ -33,6 +33,9 @@ struct ServiceContext {
   Rpc rpc;
   // The cached list of the cluster's nodes, which may be old or empty. Never null.
   std::shared_ptr<const NodeList> nodes;
+  // These two are set only for a control plane.
+  ConfirmedHeartbeat last_heartbeat;
+  TimePoint last_store_failure_time = TimePoint::min();  // Of a heartbeat, a report or a list.
 };
 
 }  // namespace tickwire

@@ -1,5 +1,6 @@
 #include "node/voting/match_locator.h"
 
+#include "match/match_id.h"
 #include "node/services/scatter_gather.h"
 #include "node/voting/quorum_probe.h"
 #include "node/voting/witness_placer.h"
@@ -41,7 +42,27 @@ struct MatchLocator::Lookup {
 };
 
 MatchLocator::MatchLocator(ServiceContext& context, VoterRegistry& registry)
-    : context_(context), registry_(registry) {}
+    : context_(context), registry_(registry) {
+  context_.messages.subscribe<HeartbeatReceipt>(
+      std::bind_front(&MatchLocator::handle_heartbeat, this));
+  context_.messages.subscribe<IdOwnership>([this](const IdOwnership& message) {
+    if (message.owns_id) {
+      non_owners_.erase(message.incarnation);
+    } else {
+      non_owners_.insert(message.incarnation);
+    }
+  });
+}
+
+// A chosen id can have another owner after a recovery of the store.
+void MatchLocator::handle_heartbeat(const HeartbeatReceipt& receipt) {
+  if (const std::pair recovery(receipt.is_recovering, receipt.recovery_time);
+      std::exchange(recovery_, recovery) != recovery) {
+    std::erase_if(cached_ids_, [this](const std::string& match_id) {
+      return !is_generated_match_id(match_id) && cache_.erase(match_id) > 0;
+    });
+  }
+}
 
 void MatchLocator::locate_match(const std::string& match_id, std::optional<Incarnation> incarnation,
                                 Callback<const LocatedMatch&> callback) {
@@ -67,11 +88,13 @@ std::optional<PublishedRecord> MatchLocator::find_cached_record(
     const std::string& match_id, std::optional<Incarnation> incarnation) const {
   const auto entry = cache_.find(match_id);
   if (entry == cache_.end() || (incarnation && incarnation != entry->second.config.incarnation)) {
-    return registry_.find_match({match_id, incarnation});
+    const FindMatchResponse local = registry_.find_match({match_id, incarnation});
+    return local && !incarnation && non_owners_.contains(local->config.incarnation) ? std::nullopt
+                                                                                    : local;
   }
   const PublishedRecord& cached = entry->second;
   // The store may have pruned a finished match since, and given its id to another.
-  if (cached.is_final() && !incarnation) {
+  if (!incarnation && (cached.is_final() || non_owners_.contains(cached.config.incarnation))) {
     return std::nullopt;
   }
   const FindMatchResponse local = registry_.find_match({match_id, cached.config.incarnation});

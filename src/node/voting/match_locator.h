@@ -25,6 +25,12 @@ struct LocatedMatch {
   std::vector<Peer> reachable_voters{};
 };
 
+// Within a control plane, when the store says whether a local match owns its id.
+struct IdOwnership {
+  Incarnation incarnation = 0;
+  bool owns_id = true;
+};
+
 // One per control plane.
 class MatchLocator {
  public:
@@ -48,6 +54,7 @@ class MatchLocator {
   struct Lookup;
   using LookupPointer = std::shared_ptr<Lookup>;
 
+  void handle_heartbeat(const HeartbeatReceipt& receipt);
   void read_row(const LookupPointer& lookup);
   void search_nodes(const LookupPointer& lookup);
   void query_voters(const LookupPointer& lookup);
@@ -57,6 +64,8 @@ class MatchLocator {
   VoterRegistry& registry_;
   std::map<std::string, PublishedRecord> cache_;
   std::deque<std::string> cached_ids_;  // The oldest first.
+  std::set<Incarnation> non_owners_;    // Another match has their id in the store.
+  std::pair<bool, WallTime> recovery_;  // From the last HeartbeatReceipt.
   TimePoint next_full_search_time_ = TimePoint::min();
 };
 

@@ -116,9 +116,6 @@ void DeletionCheck::remove_acknowledged_events(Deletion& deletion) const {
   if (!lookup.is_ok() || !lookup->match || !lookup->match->is_acknowledged) {
     return;
   }
-  if (lookup->match->record.is_abandoned) {
-    deletion.events.clear();
-  }
   const auto history = backend_.find(deletion.summary.match_id);
   if (history == backend_.end() || !history->second.acknowledged_read) {
     return;

@@ -1,0 +1,122 @@
+#include "store/store_recovery.h"
+
+#include "store/completion_feed.h"
+
+namespace tickwire {
+namespace {
+
+struct HeartbeatCheck {
+  bool is_recovering = false;
+  bool is_lost = false;
+};
+
+// One statement reads both rows, because a heartbeat changes both.
+HeartbeatCheck check_heartbeat(SqlTransaction& transaction, const ClusterRow& cluster,
+                               const ConfirmedHeartbeat& heartbeat) {
+  if (heartbeat.time == WallTime() || heartbeat.time <= cluster.now - kNodeRetention) {
+    return {cluster.is_recovering};
+  }
+  const auto rows = transaction.execute<bool, WallTime, WallTime, WallTime, std::uint64_t, bool>(
+      R"(SELECT is_recovering, recovery_time, coalesce(heartbeat_time, 0),
+                coalesce(reconciliation_time, 0), coalesce(run_id, 0), coalesce(is_deregistered, 0)
+         FROM tickwire_cluster LEFT JOIN tickwire_nodes ON node = $1)",
+      heartbeat.node);
+  if (rows.empty()) {
+    return {};  // The transaction has failed.
+  }
+  const auto& [is_recovering, recovery_time, heartbeat_time, reconciliation_time, run_id,
+               is_deregistered] = rows.front();
+  const bool ignores_heartbeats = is_deregistered && run_id == heartbeat.run_id;
+  const bool has_reconciled = heartbeat.time < recovery_time && recovery_time < reconciliation_time;
+  return {is_recovering, heartbeat_time < heartbeat.time && !ignores_heartbeats && !has_reconciled};
+}
+
+// Also updates `cluster`.
+StoreState read_mode(SqlTransaction& transaction, ClusterRow& cluster) {
+  StoreState state{.prune_watermark = cluster.prune_watermark, .store_id = cluster.store_id};
+  for (const auto& [mode, time] : transaction.execute<int, WallTime>(
+           "SELECT is_recovering, recovery_time FROM tickwire_cluster")) {
+    state.is_recovering = cluster.is_recovering = mode != kNoRecovery;
+    state.recovery_time = cluster.recovery_time = time;
+    state.is_recovery_automatic = cluster.is_recovery_automatic = mode == kAutomaticRecovery;
+  }
+  return state;
+}
+
+void add_nodes(SqlTransaction& transaction, StoreState& state) {
+  for (auto& [node, time] : transaction.execute<std::string, WallTime>(
+           R"(SELECT node, reconciliation_time FROM tickwire_nodes WHERE is_deregistered = 0
+              ORDER BY node)")) {
+    (time > state.recovery_time ? state.reconciled_nodes : state.unreconciled_nodes)
+        .push_back(std::move(node));
+  }
+}
+
+}  // namespace
+
+bool may_lack_rows(SqlTransaction& transaction, const ClusterRow& cluster,
+                   const ConfirmedHeartbeat& heartbeat) {
+  const HeartbeatCheck check = check_heartbeat(transaction, cluster, heartbeat);
+  return cluster.is_recovering || check.is_recovering || check.is_lost;
+}
+
+bool has_lost_heartbeat(SqlTransaction& transaction, const ClusterRow& cluster,
+                        const ConfirmedHeartbeat& heartbeat) {
+  return check_heartbeat(transaction, cluster, heartbeat).is_lost;
+}
+
+void start_automatic_recovery(SqlTransaction& transaction, ClusterRow& cluster,
+                              WallTime lost_commit_time) {
+  transaction.enqueue(R"(UPDATE tickwire_cluster SET is_recovering = $1, recovery_time = $2
+                         WHERE is_recovering = 0 OR (is_recovering = $1 AND recovery_time < $3))",
+                      kAutomaticRecovery, cluster.now, lost_commit_time);
+  read_mode(transaction, cluster);
+}
+
+StoreState read_store_state(SqlTransaction& transaction, ClusterRow& cluster) {
+  StoreState state = read_mode(transaction, cluster);
+  add_nodes(transaction, state);
+  return state;
+}
+
+StoreState finish_reconciliation(SqlTransaction& transaction, ClusterRow& cluster,
+                                 const StoreFinishReconciliation& request) {
+  if (request.recovery_time == (cluster.is_recovering ? cluster.recovery_time : WallTime())) {
+    // A mode that another transaction starts meanwhile must not count this pass.
+    transaction.enqueue("UPDATE tickwire_nodes SET reconciliation_time = $2 WHERE node = $1",
+                        request.node,
+                        cluster.is_recovering ? cluster.recovery_time + 1us : cluster.now);
+  }
+  if (!cluster.is_recovering) {
+    return {.prune_watermark = cluster.prune_watermark,
+            .store_id = cluster.store_id,
+            .recovery_time = cluster.recovery_time};
+  }
+  StoreState state = read_mode(transaction, cluster);
+  if (state.is_recovery_automatic) {
+    add_nodes(transaction, state);
+  }
+  return state;
+}
+
+StoreState set_recovery_mode(SqlTransaction& transaction, ClusterRow& cluster,
+                             const StoreSetRecoveryMode& request) {
+  if (cluster.is_recovering && !request.is_recovering) {
+    repeat_unresolved_entries(transaction, cluster);
+  }
+  if (request.automatic_recovery_time) {
+    transaction.enqueue(R"(UPDATE tickwire_cluster SET is_recovering = 0
+                           WHERE is_recovering = $1 AND recovery_time = $2)",
+                        kAutomaticRecovery, *request.automatic_recovery_time);
+    return read_mode(transaction, cluster);
+  }
+  if (request.is_recovering) {
+    transaction.enqueue("UPDATE tickwire_cluster SET is_recovering = $1, recovery_time = $2",
+                        kManualRecovery, cluster.now);
+  } else {
+    transaction.enqueue("UPDATE tickwire_cluster SET is_recovering = 0");
+  }
+  return read_store_state(transaction, cluster);
+}
+
+}  // namespace tickwire

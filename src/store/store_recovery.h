@@ -1,0 +1,28 @@
+// Recovery mode, in which the store may lack rows that the nodes have yet to report again.
+#pragma once
+
+#include "store/store.h"
+#include "store/store_schema.h"
+
+namespace tickwire {
+
+inline constexpr Duration kNodeRetention = 24h;
+
+// True in recovery mode, and if the store has lost `heartbeat`.
+bool may_lack_rows(SqlTransaction& transaction, const ClusterRow& cluster,
+                   const ConfirmedHeartbeat& heartbeat);
+// True if the store lacks `heartbeat`, and its node has not reconciled in a recovery since.
+bool has_lost_heartbeat(SqlTransaction& transaction, const ClusterRow& cluster,
+                        const ConfirmedHeartbeat& heartbeat);
+// Does nothing in a mode that an operator has started, or that began after `lost_commit_time`. Call
+// it after the transaction's other writes, because it locks the cluster's row.
+void start_automatic_recovery(SqlTransaction& transaction, ClusterRow& cluster,
+                              WallTime lost_commit_time = {});
+
+StoreState read_store_state(SqlTransaction& transaction, ClusterRow& cluster);
+StoreState finish_reconciliation(SqlTransaction& transaction, ClusterRow& cluster,
+                                 const StoreFinishReconciliation& request);
+StoreState set_recovery_mode(SqlTransaction& transaction, ClusterRow& cluster,
+                             const StoreSetRecoveryMode& request);
+
+}  // namespace tickwire

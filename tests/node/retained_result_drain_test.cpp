@@ -1,0 +1,61 @@
+// After a drain with status 0, no unacknowledged result depends on the node's disk.
+#include "node/upload_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class RetainedResultDrainTest : public UploadTest {
+ protected:
+  RetainedResultDrainTest() {
+    play_match();
+    end_match();
+    holders = find_holders();
+  }
+
+  std::vector<SimulatedNode*> holders;
+};
+
+TEST_F(RetainedResultDrainTest, LastHolderOfAnUnacknowledgedResultKeepsItsDisk) {
+  EXPECT_THAT(drain_node(*holders.at(0), 3s), is_success());
+  EXPECT_THAT(drain_node(*holders.at(1), 3s), is_success());
+  EXPECT_THAT(drain_node(*holders.at(2), kDrainTimeout + 1s), requires_disk());
+}
+
+TEST_F(RetainedResultDrainTest, HoldersThatStopTogetherWaitForTheAcknowledgement) {
+  std::ranges::for_each(holders, &SimulatedNode::start_cordon);
+  cluster->run_for(10s);
+  EXPECT_TRUE(std::ranges::all_of(holders, &SimulatedNode::is_running));
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, get_node_index(match.primary));
+  EXPECT_THAT(wait_for_exits(holders, 3s), testing::Each(is_success()));
+}
+
+TEST_F(RetainedResultDrainTest, ReplacedDiskDoesNotCountAsAHolder) {
+  for (SimulatedNode* const holder : {holders.at(0), holders.at(1)}) {
+    holder->wipe_disk();
+    holder->restart();
+  }
+  cluster->run_for(2s);
+  EXPECT_THAT(drain_node(*holders.at(2), kDrainTimeout + 1s), requires_disk());
+}
+
+// The node has a file of the match, and learns its end from the store.
+TEST_F(UploadTest, MatchThatEndsDuringTheDeregistrationDoesNotFailTheDrain) {
+  play_match();
+  SimulatedNode& node = get_node(match.standbys.at(0));
+  bool is_deregistering = false;
+  cluster->get_store().set_interceptor([&](int /*node_index*/, const StoreRequest& request) {
+    const bool is_deregistration = std::holds_alternative<StoreDeregisterNode>(request);
+    is_deregistering |= is_deregistration;
+    return StoreRequestFault{.response_delay = is_deregistration ? 2900ms : 0ms};
+  });
+  node.start_drain();
+  ASSERT_TRUE(cluster->run_until([&] { return is_deregistering; }, 5s));
+  submit_end_request(get_node_index(match.primary));
+  EXPECT_FALSE(cluster->run_until(
+      [&] { return node.is_running() && !check_uploads(node.get_control_plane_stats()).is_ok(); },
+      4s));
+  EXPECT_FALSE(node.is_running());
+}
+
+}  // namespace
+}  // namespace tickwire::test

@@ -1,0 +1,260 @@
+// Recovery mode: when it starts and ends, and what the nodes restore and answer meanwhile.
+#include "node/upload_fixture.h"
+#include "replication/match_attributes.h"
+
+namespace tickwire::test {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class StoreRecoveryTest : public UploadTest {
+ protected:
+  void start_nodes(int node_count) {
+    start_cluster({.cluster = {.node_count = node_count}});
+    cluster->run_for(3s);
+    backup = create_backup();
+  }
+
+  StoreState read_state() { return *get_store_data().execute(StoreGetState()); }
+  void start_recovery() {
+    ASSERT_TRUE(get_store_data().execute(StoreSetRecoveryMode{true}).is_ok());
+  }
+
+  void drop_reports() {
+    cluster->get_store().set_interceptor([](int /*node_index*/, const StoreRequest& request) {
+      return StoreRequestFault{.drops_request =
+                                   std::holds_alternative<StoreReportMatches>(request)};
+    });
+  }
+
+  // Returns a backup with the acknowledged row of "m" from three days ago, and no other match.
+  Bytes create_backup_with_old_row() {
+    MatchReport report{"m", 1, {}};
+    report.record.incarnation = 1;
+    report.record.phase = MatchPhase::kEnded;
+    report.record.end_time = get_store_data().execute(StoreListNodes{})->next_cursor - 72h;
+    report.record.extension = make_record_extension({report.record.end_time - 10min, {}});
+    report.is_unused = true;
+    EXPECT_TRUE(get_store_data().execute(StoreReportMatches{{report}}).is_ok());
+    Bytes result = create_backup();
+    get_store_data().delete_match("m");
+    return result;
+  }
+
+  Bytes backup;
+};
+
+// The operator starts the mode in the restored database, which the nodes use only later.
+TEST_F(StoreRecoveryTest, PassOfThePreviousDatabaseDoesNotCount) {
+  start_nodes(3);
+  play_match_on_cluster();
+  end_match();
+  const Bytes current = create_backup();
+  get_store_data().restore_backup(backup);
+  start_recovery();
+  const Bytes restored = create_backup();
+  get_store_data().restore_backup(current);
+  cluster->run_for(15s + 500ms);
+  get_store_data().restore_backup(restored);
+  drop_reports();
+  cluster->run_for(10s);
+  EXPECT_THAT(read_state().reconciled_nodes, IsEmpty());
+  cluster->get_store().set_interceptor({});
+  cluster->run_for(10s);
+  EXPECT_THAT(read_state().reconciled_nodes, SizeIs(3));
+  EXPECT_TRUE(read_state().is_recovering);
+  EXPECT_TRUE(has_complete_result("m"));
+}
+
+TEST_F(StoreRecoveryTest, UnannouncedRestoreNeitherDeniesNorReusesAnId) {
+  start_nodes(6);
+  play_match_on_cluster();
+  end_match();
+  cluster->run_for(15s);
+  get_store_data().restore_backup(backup);
+  MatchSpec spec = make_test_spec("m");
+  spec.allows_fault_injection = true;
+  for (const ControlResponse& response :
+       call_concurrently({GetResultRequest{"m"}, CreateMatchRequest{spec}})) {
+    EXPECT_THAT(response.status, is_success());
+  }
+  EXPECT_EQ(count_events(NodeEventKind::kMatchStarted), 1);
+  cluster->run_for(5s);
+  EXPECT_FALSE(read_state().is_recovering);
+}
+
+TEST_F(StoreRecoveryTest, MissingRowStartsTheModeAfterARestartOfAllNodes) {
+  start_nodes(3);
+  play_match_on_cluster();
+  end_match();
+  stop_cluster();
+  get_store_data().restore_backup(backup);
+  restart_stopped_nodes();
+  EXPECT_TRUE(cluster->run_until([&] { return read_state().is_recovery_automatic; }, 2s));
+  cluster->run_for(5s);
+  EXPECT_FALSE(read_state().is_recovering);
+}
+
+TEST_F(StoreRecoveryTest, AutomaticModeWaitsForTwoSilentMachinesButNotForOne) {
+  start_nodes(5);
+  cluster->run_for(2s);
+  cluster->get_node(3).kill();
+  cluster->get_node(4).kill();
+  get_store_data().restore_backup(backup);
+  cluster->run_for(30s);
+  EXPECT_TRUE(read_state().is_recovery_automatic);
+  EXPECT_THAT(get_error(ListMatchesRequest{}), is_error(StatusCode::kUnavailable, "recovery"));
+  cluster->get_node(3).restart();
+  cluster->run_for(5s);
+  EXPECT_FALSE(read_state().is_recovering);
+}
+
+TEST_F(StoreRecoveryTest, EventTypesOfAReplacedBuildReturnWithItsResults) {
+  start_nodes(3);
+  const std::string stable_build = std::exchange(game.build, "canary");
+  restart_cluster_after_power_loss();
+  cluster->run_for(2s);
+  MatchSpec spec = make_test_spec("m");
+  spec.build = game.build;
+  call<MatchStatus>(CreateMatchRequest{spec});
+  end_match();
+  game.build = stable_build;
+  restart_cluster_after_power_loss();
+  cluster->run_for(5s);
+  get_store_data().restore_backup(backup);
+  start_recovery();
+  ASSERT_TRUE(cluster->run_until([&] { return read_state().reconciled_nodes.size() == 3; }, 15s));
+  EXPECT_THAT(get_error(ReadEventsRequest{.match_id = "m", .is_decoded = true}), is_success());
+}
+
+TEST_F(StoreRecoveryTest, EventTypesOfABuildWithoutResultsAreDeleted) {
+  start_nodes(3);
+  game.build = "next";
+  restart_cluster_after_power_loss();
+  cluster->run_for(2s);
+  EXPECT_EQ(count_files(".twt"), 3);
+}
+
+TEST_F(StoreRecoveryTest, PruneDuringARecoveryLosesNoResult) {
+  start_nodes(3);
+  play_match_on_cluster();
+  end_match();
+  cluster->run_for(10s);
+  get_store_data().restore_backup(backup);
+  start_recovery();
+  EXPECT_FALSE(get_store_data().execute(StorePrune{1s}).is_ok());
+  cluster->run_for(10s);
+  EXPECT_TRUE(has_complete_result("m"));
+}
+
+TEST_F(StoreRecoveryTest, HoldersRestoreAnAcknowledgementThatTheyHaveSeen) {
+  start_nodes(3);
+  play_match_on_cluster();
+  end_match();
+  backup = create_backup();
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  cluster->run_for(5s);
+  get_store_data().restore_backup(backup);
+  cluster->run_for(5s);
+  EXPECT_THAT(get_error(GetResultRequest{"m"}), is_error(StatusCode::kNotFound, "acknowledged"));
+}
+
+TEST_F(StoreRecoveryTest, RestoredRowOfAPrunedMatchDoesNotHideTheLaterMatch) {
+  start_nodes(4);
+  backup = create_backup_with_old_row();
+  play_match_on_cluster();
+  end_match();
+  cluster->run_for(15s);
+  get_store_data().restore_backup(backup);
+  start_recovery();
+  EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}).incarnation, match.incarnation);
+  EXPECT_EQ(read_record().incarnation, match.incarnation);
+}
+
+TEST_F(StoreRecoveryTest, AllNodesAnswerForTheOwnerOfAnIdWithTwoRunningMatches) {
+  start_nodes(7);
+  match = create_match("m");
+  const int node_index = find_uninvolved_node(match) + 1;
+  for (int index = 0; index < node_index; ++index) {
+    call<MatchStatus>(GetMatchRequest{"m"}, index);
+  }
+  cluster->run_for(5s);
+  drop_reports();
+  get_store_data().delete_match("m");
+  for (int index = 0; index < 7 && count_events(NodeEventKind::kMatchStarted) < 2; ++index) {
+    cluster->call_node(index, CreateMatchRequest{make_test_spec("m")});
+  }
+  ASSERT_EQ(count_events(NodeEventKind::kMatchStarted), 2);
+  cluster->get_store().set_interceptor({});
+  cluster->run_for(15s);
+  ASSERT_NE(read_record().incarnation, match.incarnation);
+  for (int index = 0; index < 7; ++index) {
+    EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, index).summary.incarnation,
+              read_record().incarnation);
+  }
+}
+
+TEST_F(StoreRecoveryTest, ListAfterAnOutageHasEveryConfirmedMatch) {
+  for (const int node_count : {3, 40}) {
+    start_nodes(node_count);
+    cluster->get_store().set_all_member_states(StoreMemberState::kKilled);
+    for (int index = 0; index < 3; ++index) {
+      create_match("");
+    }
+    cluster->run_for(5s);
+    cluster->get_store().set_all_member_states(StoreMemberState::kRunning);
+    cluster->get_store().set_interceptor([](int node_index, const StoreRequest& /*request*/) {
+      return StoreRequestFault{.drops_request = node_index != 0};
+    });
+    EXPECT_THAT(call<MatchPage>(ListMatchesRequest{}).matches, SizeIs(3)) << node_count;
+  }
+}
+
+class PrunedIdTest : public StoreRecoveryTest {
+ protected:
+  void finish_and_prune(int node_index) {
+    call<AppliedTick>(EndMatchRequest{"m"}, node_index);
+    call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
+    cluster->run_for(10s);
+    ASSERT_EQ(get_store_data().execute(StorePrune{1s})->match_count, 1U);
+  }
+};
+
+TEST_F(PrunedIdTest, NodeThatCachedThePrunedMatchAnswersForTheNewOne) {
+  start_nodes(4);
+  create_match("m");
+  for (int index = 1; index < 4; ++index) {
+    call<MatchStatus>(GetMatchRequest{"m"}, index);
+  }
+  finish_and_prune(0);
+  match = create_match("m");
+  for (int index = 1; index < 4; ++index) {
+    EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, index).summary.incarnation,
+              match.incarnation);
+  }
+}
+
+TEST_F(PrunedIdTest, PausedNodeDoesNotBringThePrunedMatchBack) {
+  start_nodes(4);
+  match = create_match("m");
+  cluster->run_for(1s);
+  SimulatedNode& standby = get_node(match.standbys.at(0));
+  standby.set_conditions({.is_paused = true});
+  cluster->run_for(2s);
+  finish_and_prune(get_node_index(match.primary));
+  standby.set_conditions({});
+  EXPECT_FALSE(cluster->run_until([&] { return has_record(); }, 15s));
+}
+
+TEST_F(PrunedIdTest, RunningMatchThatIsOlderThanTheWatermarkGetsItsRowBack) {
+  start_nodes(4);
+  create_match("m");
+  cluster->run_for(10s);
+  ASSERT_TRUE(get_store_data().execute(StorePrune{1s}).is_ok());
+  get_store_data().delete_match("m");
+  EXPECT_TRUE(cluster->run_until([&] { return has_record(); }, 5s));
+}
+
+}  // namespace
+}  // namespace tickwire::test
