@@ -167,7 +167,10 @@ class LargeWorldTwoPathsTest : public TwoPathsTest {
 
 TEST_F(LargeWorldTwoPathsTest, SnapshotThatTakesASecondArrives) {
   const LinkOptions link{.rtt_ms = 60, .loss_percent = 0, .downlink_kbit_s = 1000};
-  EXPECT_FALSE(join_client(link, link).views.empty());
+  SessionClient& client = cluster.add_client("alice", link);
+  client.second_link.emplace(link, 2, cluster.now);
+  client.submits_inputs = false;  // As the library's client before its first view.
+  EXPECT_TRUE(cluster.run_until([&] { return !client.views.empty(); }, 5s));
 }
 
 class CappedTwoPathsTest : public TwoPathsTest {

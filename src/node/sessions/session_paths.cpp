@@ -55,8 +55,9 @@ void Session::choose_main_link(TimePoint now) {
   const bool is_main_unused =
       link_.get_receive_time() < secondary_link_->get_receive_time() - kSecondaryPathTimeout;
   const LinkState state = get_link_state(now);
-  // A transfer's own queue makes its path look worse, and an exchange would restart it.
-  const bool is_transferring = link_.has_unsent_shards() && state.flow < LinkFlow::kSilent;
+  // An exchange would restart a transfer. Its own queue makes its path look worse, and a client
+  // without a view reports so rarely that the path seems silent.
+  const bool is_transferring = link_.has_unsent_shards() && state.flow < LinkFlow::kDown;
   if (!link_.get_address() || link_.get_path_mtu().is_below_minimum() ||
       (is_main_unused && !context_.is_primary()) ||
       (!is_transferring && is_much_worse(state, get_secondary_link_state(now)))) {
