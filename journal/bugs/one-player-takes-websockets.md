@@ -9,5 +9,8 @@ per player applied. The limit of connections ignored the limit of open files.
 has claimed, each of which keeps its four newest connections. The gateway cannot verify a claim, so it counts all of them, and
 allows four. Connections take at most half of the descriptors.
 
+**Cost.** A player who has captured a datagram of another session can claim its connection id, and so close that session's
+WebSockets, which its client opens again. An independent, model-run test showed that.
+
 **Tests.** `WebSocketGatewayTest.ReplyToAConnectLeavesTheConnectionPending`,
 `SessionKeepsOnlyItsNewestConnectionsWhateverElseItClaims`.

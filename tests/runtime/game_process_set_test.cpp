@@ -224,5 +224,23 @@ TEST_F(GameProcessSetTest, TerminalCannotStopAGame) {
   EXPECT_THAT(wait_for_response(*start_load()).get_message(), HasSubstr("status 7"));
 }
 
+// The main threads sleep, while the threads of the two loads share a core.
+TEST_F(GameProcessSetTest, WaitOfALateRequestIsThatOfTheMainThread) {
+  start_server([core = sched_getcpu()] {
+    set_allowed_cores(std::vector{core});
+    consume_cpu_time(1h);
+  });
+  const auto first = start_load();
+  const auto second = start_load();
+  const auto wait_for_total = [&](GameProcess& process, Duration total) {
+    return wait_until(
+        [&] { return !process.poll_response({}) && process.read_cpu_wait() >= total; });
+  };
+  ASSERT_TRUE(wait_for_total(*first, 100ms));
+  first->lower_priority();
+  ASSERT_TRUE(wait_for_total(*second, second->read_cpu_wait() + 1s));
+  EXPECT_LT(first->read_cpu_wait(), 300ms);
+}
+
 }  // namespace
 }  // namespace tickwire::test

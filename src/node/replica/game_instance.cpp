@@ -8,6 +8,8 @@ namespace {
 
 // A tick's duration is counted in these steps, so a pause of the node counts as one at most.
 constexpr Duration kTickCheckInterval = 20ms;
+// The inverse of a late game's share of a busy core. No wait extends its timeout beyond this.
+constexpr int kMaxTickTimeoutFactor = 10;
 
 NodeEventKind to_event_kind(LogLevel level) {
   return level == LogLevel::kInfo      ? NodeEventKind::kGameInfo
@@ -121,11 +123,13 @@ void GameInstance::check_load_timeout() {
 }
 
 // The low priority makes the game wait for a busy core, which is no evidence against it. Reading
-// that wait costs a file for each thread, so it is read only when it could decide.
+// that wait costs a file, so it is read only when it could decide.
 void GameInstance::check_tick_timeout(Duration elapsed) {
   const Duration timeout = context_.options.game_tick_timeout;
   process_->lower_priority();
-  if (timeout > 0s && elapsed >= timeout && elapsed - process_->read_cpu_wait() >= timeout) {
+  if (timeout > 0s && elapsed >= timeout &&
+      (elapsed >= kMaxTickTimeoutFactor * timeout ||
+       elapsed - process_->read_cpu_wait() >= timeout)) {
     record_crash(
         make_error(StatusCode::kInternal, "the game did not return within {} ms", timeout / 1ms));
     return;

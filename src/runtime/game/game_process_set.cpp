@@ -6,7 +6,6 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
-#include <map>
 
 #include "common/error.h"
 #include "runtime/game/game_channel.h"
@@ -16,18 +15,12 @@
 namespace tickwire {
 namespace {
 
-// By the directory of each thread, the time for which it has been runnable but not running.
-using ThreadWaits = std::map<std::filesystem::path, Duration>;
-
-ThreadWaits read_thread_waits(pid_t pid) {
-  ThreadWaits waits;
-  for (const std::filesystem::path& thread : list_thread_directories(pid)) {
-    std::int64_t run_ns = 0;
-    std::int64_t wait_ns = 0;
-    std::ifstream(thread / "schedstat") >> run_ns >> wait_ns;
-    waits[thread] = std::chrono::nanoseconds(wait_ns);
-  }
-  return waits;
+// Returns the time for which the thread of /proc's `directory` has been runnable but not running.
+Duration read_thread_wait(const std::filesystem::path& directory) {
+  std::int64_t run_ns = 0;
+  std::int64_t wait_ns = 0;
+  std::ifstream(directory / "schedstat") >> run_ns >> wait_ns;
+  return std::chrono::nanoseconds(wait_ns);
 }
 
 std::string describe_end(const GameNotice& notice) {
@@ -68,7 +61,7 @@ class GameProcessSet::Process final : public GameProcess {
 
   void send_request(ByteSpan request, bool is_awaited) override {
     set_unanswered(true);
-    earlier_waits_.reset();
+    earlier_wait_.reset();
     if (end_.is_ok() && request.size() > kMaxGameMessageBytes) {
       end_ = make_error(StatusCode::kInternal, "the match's state exceeds {} bytes",
                         kMaxGameMessageBytes);
@@ -116,8 +109,8 @@ class GameProcessSet::Process final : public GameProcess {
   }
 
   void lower_priority() override {
-    if (!earlier_waits_) {
-      earlier_waits_ = read_thread_waits(pid_);
+    if (!earlier_wait_) {
+      earlier_wait_ = read_main_thread_wait();
     }
     if (set_.can_raise_priority_ && pid_ > 0 && !has_low_priority_) {
       has_low_priority_ = lower_thread_priority(pid_, /*earlier_request_count=*/0);
@@ -128,19 +121,24 @@ class GameProcessSet::Process final : public GameProcess {
     return pid_ > 0 ? read_process_cpu_time(pid_) : 0s;
   }
 
-  // Of the thread that has waited longest. Reads files of /proc.
+  // A late tick counts only the thread whose priority is lowered, because it may not wait for any
+  // other. A load counts the thread that has waited longest. Reads files of /proc.
   [[nodiscard]] Duration read_cpu_wait() const override {
+    if (earlier_wait_) {
+      return std::max(read_main_thread_wait() - *earlier_wait_, {});
+    }
     Duration max_wait{};
-    for (auto [thread, wait] : read_thread_waits(pid_)) {
-      if (earlier_waits_ && earlier_waits_->contains(thread)) {
-        wait -= earlier_waits_->at(thread);
-      }
-      max_wait = std::max(max_wait, wait);
+    for (const std::filesystem::path& thread : list_thread_directories(pid_)) {
+      max_wait = std::max(max_wait, read_thread_wait(thread));
     }
     return max_wait;
   }
 
  private:
+  [[nodiscard]] Duration read_main_thread_wait() const {
+    return read_thread_wait(fmt::format("/proc/{}", pid_));
+  }
+
   Status start(const GameProcessOptions& options) {
     Result<std::array<FileDescriptor, 2>> sockets = create_socket_pair();
     TICKWIRE_RETURN_IF_ERROR(sockets);
@@ -189,7 +187,7 @@ class GameProcessSet::Process final : public GameProcess {
   pid_t pid_ = 0;
   bool is_unanswered_ = false;
   bool has_low_priority_ = false;
-  std::optional<ThreadWaits> earlier_waits_;  // At this request's first `lower_priority`.
+  std::optional<Duration> earlier_wait_;  // At this request's first `lower_priority`.
   Status end_;  // Not OK once the process has ended. Last, because `start` sets the others.
 };
 

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <climits>
 #include <csignal>
 #include <tuple>
 
@@ -24,16 +26,26 @@ Status create_pipe(FileDescriptor& read_end, FileDescriptor& write_end) {
   return {};
 }
 
-// Drops what `target` refuses. The buffer holds a whole pipe, so a game's write stays in one piece.
+// Drops what `target` refuses. A write of up to PIPE_BUF bytes is atomic, and each ends with a line
+// where it can, so that the node's own log lines do not land inside a game's.
 void copy_stream(const FileDescriptor& source, int target) {
   set_thread_name("game-output");
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);  // Among them SIGPIPE.
-  Bytes buffer(std::size_t{64} << 10);
-  for (ssize_t size = 0; (size = read(source.get(), buffer.data(), buffer.size())) > 0;) {
-    std::ignore = write(target, buffer.data(), static_cast<std::size_t>(size));
+  std::array<char, PIPE_BUF> buffer{};
+  std::size_t held_size = 0;
+  for (ssize_t size = 0;
+       (size = read(source.get(), &buffer[held_size], buffer.size() - held_size)) > 0;) {
+    const std::string_view text(buffer.data(), held_size + static_cast<std::size_t>(size));
+    const std::size_t newline = text.rfind('\n');
+    const bool is_cut = text.size() == buffer.size() && newline != std::string_view::npos;
+    const std::size_t written_size = is_cut ? newline + 1 : text.size();
+    std::ignore = write(target, text.data(), written_size);
+    held_size = text.size() - written_size;
+    std::ranges::copy(text.substr(written_size), buffer.begin());
   }
+  std::ignore = write(target, buffer.data(), held_size);
 }
 
 }  // namespace
