@@ -11,7 +11,8 @@ namespace tickwire {
 enum class CrashSite : std::uint8_t {
   kJoin,     // Game::handle_join. The name is the player id.
   kInput,    // An input or a command of a seated player. The name is the player id.
-  kRequest,  // A request of the backend. The name is the command, or kEndRequestName.
+  kRequest,  // A request of the backend. The name is the command, a kick's player id, or
+             // kEndRequestName.
 };
 
 inline constexpr std::string_view kEndRequestName = "$tickwire:end";

@@ -11,6 +11,8 @@ using FailurePredicate = std::function<bool(const InputContext* input)>;
 
 // A backend command after which Game::step crashes.
 constexpr std::string_view kCorruptingCommand = "corrupt";
+// The same for Game::apply_input.
+constexpr std::string_view kInputCorruptingCommand = "corrupt inputs";
 
 class FailingGame : public TestGame {
  public:
@@ -18,6 +20,9 @@ class FailingGame : public TestGame {
       : TestGame(info), should_fail_(should_fail) {}
 
   void apply_input(TickContext& context, InputContext& input) override {
+    if (has_corrupt_inputs_) {
+      inject_fault(context, GameFault::kCrash);
+    }
     inject_failure(context, &input);
     TestGame::apply_input(context, input);
   }
@@ -27,7 +32,15 @@ class FailingGame : public TestGame {
       inject_fault(context, command == kCrashCommand ? GameFault::kCrash : GameFault::kHang);
     }
     has_corrupt_state_ = has_corrupt_state_ || command == kCorruptingCommand;
+    has_corrupt_inputs_ = has_corrupt_inputs_ || command == kInputCorruptingCommand;
     TestGame::handle_backend_command(context, command);
+  }
+
+  void handle_leave(TickContext& context, PlayerIndex player, LeaveReason reason) override {
+    if (reason == LeaveReason::kKicked) {
+      inject_fault(context, GameFault::kCrash);
+    }
+    TestGame::handle_leave(context, player, reason);
   }
 
   void handle_end_request(TickContext& context) override {
@@ -55,6 +68,7 @@ class FailingGame : public TestGame {
 
   const FailurePredicate& should_fail_;
   bool has_corrupt_state_ = false;
+  bool has_corrupt_inputs_ = false;
 };
 
 // The parameter is the duration of Game::restore in ms. The inputs that arrive during it run in a
@@ -167,8 +181,9 @@ TEST_P(CrashingPlayersTest, BackendCommandCrashesTheGameOnceHoweverOftenItIsRepe
   std::ptrdiff_t expected_count = 0;
   for (const std::string_view text : {kCrashCommand, kHangCommand, kCorruptingCommand}) {
     const SendCommandRequest request{"m", std::string(text), std::to_string(++expected_count)};
-    const std::vector<ControlResponse> responses = call_concurrently(
-        {SendCommandRequest{"m", "before"}, request, SendCommandRequest{"m", "x"}});
+    const std::vector<ControlResponse> responses =
+        call_concurrently({SendCommandRequest{"m", "before", "a" + request.command_id}, request,
+                           SendCommandRequest{"m", "x", "b" + request.command_id}});
     EXPECT_EQ(std::ranges::count_if(responses,
                                     [](const auto& response) { return response.status.is_ok(); }),
               2)
@@ -184,6 +199,41 @@ TEST_P(CrashingPlayersTest, EndRequestThatCrashesTheGameAbortsNoMatch) {
   EXPECT_THAT(get_error(EndMatchRequest{"m"}),
               is_error(StatusCode::kUnavailable, "crashed in a tick with this end request"));
   EXPECT_EQ(count_crashes(), 1);
+  EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount);
+}
+
+TEST_P(CrashingPlayersTest, KickThatCrashesTheGameAbortsNoMatchIfItIsRepeated) {
+  for (int count = 0; count < 4; ++count) {
+    EXPECT_THAT(get_error(KickPlayerRequest{"m", "player-0"}),
+                is_error(StatusCode::kUnavailable, "it was not applied"));
+    cluster->run_for(1s);
+  }
+  EXPECT_EQ(count_crashes(), 1);
+  EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount);
+}
+
+TEST_P(CrashingPlayersTest, CommandThatCrashesALaterInputCostsOnePlayerIfItIsRepeated) {
+  for (SimulatedClient& player : players) {
+    player.set_input_source([] { return Input(); });
+  }
+  cluster->run_for(1s);
+  for (int count = 1; count <= 4; ++count) {
+    EXPECT_THAT(get_error(SendCommandRequest{"m", std::string(kInputCorruptingCommand)}),
+                is_error(StatusCode::kUnavailable, "it was not applied"));
+    cluster->run_for(1s);
+    EXPECT_EQ(count_crashes(), std::min(count, 2));
+  }
+  EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount - 1);
+}
+
+TEST_P(CrashingPlayersTest, CommandThatCrashesTheStepIsFoundAmongOthers) {
+  std::vector<ControlRequest> requests{
+      SendCommandRequest{"m", std::string(kCorruptingCommand), "first"}};
+  for (int index = 0; index < 7; ++index) {
+    requests.emplace_back(SendCommandRequest{"m", std::to_string(index), std::to_string(index)});
+  }
+  call_concurrently(requests);
+  EXPECT_LE(count_crashes(), 2);
   EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount);
 }
 

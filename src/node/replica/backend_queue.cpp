@@ -72,8 +72,9 @@ void BackendQueue::fill_frame(Frame& frame, std::span<const GameCrash> crashes) 
   if (!crashes.empty() && crashes.back().tick + 1 == frame.tick) {
     return;
   }
-  const std::size_t max_count =
-      std::min(kMaxRequestsPerTick, count_before_end_.value_or(waiting_.size()));
+  // After a crash, each request has a tick of its own, so that a further crash shows its cause.
+  const std::size_t max_count = std::min(crashes.empty() ? kMaxRequestsPerTick : 1,
+                                         count_before_end_.value_or(waiting_.size()));
   std::size_t count = 0;
   for (; count < max_count; ++count) {
     Entry& entry = waiting_.front();
@@ -90,7 +91,7 @@ void BackendQueue::fill_frame(Frame& frame, std::span<const GameCrash> crashes) 
     if (roster != nullptr) {
       add_roster(*roster, entry, frame);
     } else if (command == nullptr) {
-      add_kick(std::get<KickPlayerRequest>(entry.request), entry, frame);
+      add_kick(std::get<KickPlayerRequest>(entry.request), crashes, entry, frame);
     } else if (has_command_id(frame, command->command_id)) {
       break;  // The next tick finds the first reply in the command table.
     } else {
@@ -103,26 +104,34 @@ void BackendQueue::fill_frame(Frame& frame, std::span<const GameCrash> crashes) 
   frame.has_backend_request = count > 0;
   if (count_before_end_) {
     *count_before_end_ -= count;
-    frame.has_end_request = *count_before_end_ == 0;
+    frame.has_end_request = *count_before_end_ == 0 && (crashes.empty() || count == 0);
   }
 }
 
 void BackendQueue::return_requests(Frame& frame, PlayerIndex crash_key) {
   for (; !unsaved_.empty() && unsaved_.back().tick == frame.tick; unsaved_.pop_back()) {
     Entry& entry = unsaved_.back();
-    if (const auto* const command = std::get_if<SendCommandRequest>(&entry.request);
-        command != nullptr && entry.is_in_frame &&
+    const auto* const command = std::get_if<SendCommandRequest>(&entry.request);
+    const bool is_repeatable = command != nullptr
+                                   ? !command->command_id.empty()
+                                   : std::holds_alternative<ReserveSeatsRequest>(entry.request);
+    if (entry.is_in_frame && command != nullptr &&
         make_crash_key(CrashSite::kRequest, command->command) == crash_key) {
       entry.respond(
           {Outcome::kAnswered,
            {make_error(StatusCode::kInternal,
                        R"(the command crashed the game of match "{}", and was not applied)",
                        command->match_id)}});
-      continue;
-    }
-    waiting_.push_front({std::move(entry.request), std::move(entry.respond)});
-    if (count_before_end_) {
-      ++*count_before_end_;
+    } else if (entry.is_in_frame && !is_repeatable) {
+      entry.respond(
+          {Outcome::kAnswered,
+           {Status(StatusCode::kUnavailable,
+                   "the game has crashed in a tick with this request; it was not applied")}});
+    } else {
+      waiting_.push_front({std::move(entry.request), std::move(entry.respond)});
+      if (count_before_end_) {
+        ++*count_before_end_;
+      }
     }
   }
   std::erase_if(frame.seat_changes,
@@ -152,7 +161,12 @@ void BackendQueue::add_command(const SendCommandRequest& request,
   }
 }
 
-void BackendQueue::add_kick(const KickPlayerRequest& request, Entry& entry, Frame& frame) const {
+void BackendQueue::add_kick(const KickPlayerRequest& request, std::span<const GameCrash> crashes,
+                            Entry& entry, Frame& frame) const {
+  if (has_crash(crashes, CrashSite::kRequest, request.player_id)) {
+    entry.response.status = make_recent_crash_error("kick");
+    return;
+  }
   const SeatTable& seats = match_.get_seat_table();
   const std::optional<PlayerIndex> player = seats.find_player(request.player_id);
   if (player) {

@@ -30,7 +30,8 @@ class BackendQueue {
   // Moves waiting requests into `frame`, in order, up to a limit per tick, and refuses those that
   // have caused one of the recent `crashes`. A tick that a crash has interrupted gets no request.
   void fill_frame(Frame& frame, std::span<const GameCrash> crashes);
-  // Undoes that for a `frame` in which the game has crashed, and fails a command with `crash_key`.
+  // Undoes that for a `frame` in which the game has crashed. It fails a command with `crash_key`,
+  // and each request that only the backend may repeat.
   void return_requests(Frame& frame, PlayerIndex crash_key);
   // Call one of these two after the simulation of that frame.
   void record_replies(const Frame& frame);
@@ -57,7 +58,8 @@ class BackendQueue {
 
   void add_command(const SendCommandRequest& request, std::span<const GameCrash> crashes,
                    Entry& entry, Frame& frame) const;
-  void add_kick(const KickPlayerRequest& request, Entry& entry, Frame& frame) const;
+  void add_kick(const KickPlayerRequest& request, std::span<const GameCrash> crashes, Entry& entry,
+                Frame& frame) const;
   void add_roster(const ReserveSeatsRequest& request, Entry& entry, Frame& frame) const;
   // `cause` precedes "before tick N was saved" in the error of a request that is in a frame.
   void answer_remaining(std::string_view cause, const ServeResponse& unapplied_response);

@@ -13,28 +13,17 @@ struct CrashCause {
   std::string description{};
 };
 
-// `reported_key` is GameCrashReport::player, and `frame` is the one that the game was running.
-CrashCause find_crash_cause(PlayerIndex reported_key, const Frame& frame, const SeatTable& seats) {
+// A request may also leave a state that crashes a later call of its tick, so without a command
+// that has `reported_key`, this returns the tick's last request.
+CrashCause find_crashing_request(PlayerIndex reported_key, const Frame& frame,
+                                 const SeatTable& seats) {
+  CrashCause cause;
   for (const SeatChange& change : frame.seat_changes) {
-    if (change.player == reported_key && change.kind == SeatChange::Kind::kJoin) {
-      return {make_crash_key(CrashSite::kJoin, change.player_id),
-              fmt::format(R"(; refusing player "{}")", change.player_id)};
+    if (change == make_kick(change.player)) {
+      cause = {make_crash_key(CrashSite::kRequest, seats.get_seat(change.player).player_id),
+               "; refusing a kick"};
     }
   }
-  if (seats.is_occupied(reported_key)) {
-    const std::string& player_id = seats.get_seat(reported_key).player_id;
-    const PlayerIndex key = make_crash_key(CrashSite::kInput, player_id);
-    const auto seat_count = std::ranges::count_if(seats.get_seats(), [&](const Seat& seat) {
-      return seat.state != SeatState::kFree &&
-             make_crash_key(CrashSite::kInput, seat.player_id) == key;
-    });
-    // A key that fits two seats would evict both.
-    return {seat_count == 1 ? key : reported_key,
-            fmt::format(R"(; evicting player "{}")", player_id)};
-  }
-  // A request may also leave a state that crashes a later call of its tick, so a crash outside the
-  // handlers counts against the tick's last request.
-  CrashCause cause;
   for (const std::string& command : frame.backend_commands) {
     cause = {make_crash_key(CrashSite::kRequest, command), "; refusing a command of the backend"};
     if (cause.key == reported_key) {
@@ -44,6 +33,34 @@ CrashCause find_crash_cause(PlayerIndex reported_key, const Frame& frame, const 
   return frame.has_end_request ? CrashCause{make_crash_key(CrashSite::kRequest, kEndRequestName),
                                             "; refusing the end request"}
                                : cause;
+}
+
+// `reported_key` is GameCrashReport::player, and `frame` is the one that the game was running.
+CrashCause find_crash_cause(PlayerIndex reported_key, const Frame& frame, const SeatTable& seats,
+                            bool is_first_crash) {
+  // A repeated request would otherwise cost another player its seat in each crash.
+  CrashCause request = find_crashing_request(reported_key, frame, seats);
+  if (!is_first_crash && request.key != kNoPlayer) {
+    return request;
+  }
+  for (const SeatChange& change : frame.seat_changes) {
+    if (change.player == reported_key && change.kind == SeatChange::Kind::kJoin) {
+      return {make_crash_key(CrashSite::kJoin, change.player_id),
+              fmt::format(R"(; refusing player "{}")", change.player_id)};
+    }
+  }
+  if (!seats.is_occupied(reported_key)) {
+    return request;
+  }
+  const std::string& player_id = seats.get_seat(reported_key).player_id;
+  const PlayerIndex key = make_crash_key(CrashSite::kInput, player_id);
+  const auto seat_count = std::ranges::count_if(seats.get_seats(), [&](const Seat& seat) {
+    return seat.state != SeatState::kFree &&
+           make_crash_key(CrashSite::kInput, seat.player_id) == key;
+  });
+  // A key that fits two seats would evict both.
+  return {seat_count == 1 ? key : reported_key,
+          fmt::format(R"(; evicting player "{}")", player_id)};
 }
 
 }  // namespace
@@ -58,16 +75,16 @@ std::vector<GameCrash> CrashHandler::get_crashes() const {
 }
 
 std::optional<MatchAbort> CrashHandler::handle_crash(const GameCrashReport& report) {
+  std::vector<GameCrash> crashes = get_crashes();
   const Frame* const frame = runner_.find_started_frame();
   const CrashCause cause =
-      frame == nullptr
-          ? CrashCause()
-          : find_crash_cause(report.player, *frame, runner_.get_match().get_seat_table());
+      frame == nullptr ? CrashCause()
+                       : find_crash_cause(report.player, *frame,
+                                          runner_.get_match().get_seat_table(), crashes.empty());
   context_.report_event(NodeEventKind::kGameCrashed,
                         report.cause.get_message() + cause.description);
   runner_.return_backend_requests(report.player);
 
-  std::vector<GameCrash> crashes = get_crashes();
   // One more crash in a row probably has its cause in the match's state, and not in a player.
   if (crashes.size() >= kMaxGameCrashCount) {
     return MatchAbort{MatchAbort::Cause::kGameCrash,
