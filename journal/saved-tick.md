@@ -26,3 +26,30 @@ beyond `saved_tick`, and fails once the match has resumed or finished.
 
 **Cost.** After a failure of the primary, the result can count events as saved that no client has seen: those of the last fsync, or up to
 0.5 s of ticks if the primary was cut off. They did happen in the match's only surviving history.
+
+## What stays open
+
+**`match_aborted` without the value.** A standby that aborts a match delivers the events that it knows to be on two disks, and the result
+counts its last tick or two as saved too. If it delivered those, a client would have events that are on one disk. No delivery closes the gap
+anyway, since the failed replicas may have saved ticks that this standby never received. Only a separate disconnect reason can tell a client
+of that. It changes what every client gets after a double failure, and was not built.
+
+**`may_lack_events` after a power loss.** Compare two runs. In the first, all machines lose power at time T. In the second, their disks are
+copied at T, the match saves further events without reaching the store, the machines lose power, and the copies are restored. Every disk and the
+store then have the same bytes in both runs, so the results are equal. The second lacks saved events and must have the flag, so the first has it
+too. Clearing it once every replica has uploaded gives the wrong answer that
+`ResultLimitTest.ResultFromDisksThatWereRestoredFromBackupsSaysThatItMayLackEvents` forbids. Only a counter outside the disks that is written
+before each release could tell the runs apart, which would put the store into every tick with an event.
+
+## The checker
+
+Each fix was disabled in turn, and the simulator's checks were run. All passed with the fixes.
+
+| Disabled fix | What failed |
+| --- | --- |
+| The saved tick of an aborted result | 13 of the first 459 sweep seeds |
+| No unsaved events of an unresolved match | 2 of 600 seeds |
+| The revision covers the saved tick and the phase | None of 600 seeds, but 3 of 3 seeds of `ResultFaultsTest.ResultThatIsUnresolvedAndThenAbortedChangesItsRevision` |
+| A standby releases through the final saved tick | `ResultFaultsTest.ClientsAndTheResultHaveTheSavedEventsOfAnAbortedMatch`. The sweep draws no `abort_match`. |
+
+The simulated backend always names the revision, so only `ServedRangeTest` covers an acknowledgement without one.

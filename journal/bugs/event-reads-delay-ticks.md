@@ -12,3 +12,8 @@ the worker was rejected: the scan would still run between ticks, and unfiltered 
 **Cost.** The readers of a worker's running matches share 16 MB/s.
 
 **Test.** `EventReadLoadTest.ConcurrentScansGetALimitedRateOfPagesAndNoError`.
+
+| That test, on real processes | Responses in 15 s | Changes of a primary | Longest gap |
+| --- | --- | --- | --- |
+| Before | 1,634 | 18 | 0.37 s |
+| After | 768 | 0 | 0.03 s |

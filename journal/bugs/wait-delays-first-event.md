@@ -7,3 +7,6 @@ Found by an independent, model-run test of the results. With 1.2 million events,
 **Fix.** A page with an event ends after 2 s of scanning, as without `wait_s`. This costs a further request for the rest.
 
 **Test.** `EventReadLoadTest.WaitingReadDoesNotHoldItsFirstEventUntilTheEndOfTheScan`.
+
+**A related bug.** Another model-run test got an answer after 6.4 s, because each internal read of a scan had its own 4.5 s. They now share
+the request's deadline (`EventReadLoadTest.ScanThatLosesItsSourceAnswersWithinTheRequestTimeout`).

@@ -134,6 +134,7 @@ enum class FaultAction : std::uint8_t {
   kRestoreStore,
   kStoreFull,
   kEndMatch,
+  kAbortMatch,
   kReadResult,
   kAcknowledgeResult,
 };

@@ -46,5 +46,17 @@ TEST_F(EventReadLoadTest, WaitingReadDoesNotHoldItsFirstEventUntilTheEndOfTheSca
   EXPECT_LT(cluster->get_time() - start_time, 2500ms);
 }
 
+TEST_F(EventReadLoadTest, ScanThatLosesItsSourceAnswersWithinTheRequestTimeout) {
+  emit_events(20);
+  cluster->set_peer_path({.delay = 20ms});
+  std::optional<ControlResponse> response;
+  cluster->submit_request(0, echo_read,
+                          [&](ControlResponse value) { response = std::move(value); });
+  cluster->run_for(1500ms);
+  ASSERT_FALSE(response);
+  cluster->set_peer_path({.loss_share = 1});
+  EXPECT_TRUE(cluster->run_until([&] { return response.has_value(); }, 3100ms));
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -1,13 +1,16 @@
 // Clients, event pages and results agree on which events of a match are saved.
 #include "node/voting_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
 
 class SavedTickTest : public VotingTest {
  protected:
-  void SetUp() override {
-    start_cluster({.cluster = {.node_count = 3}});
+  void SetUp() override { start_playing(3); }
+
+  void start_playing(int node_count) {
+    start_cluster({.cluster = {.node_count = node_count}});
     MatchSpec spec = make_test_spec("m");
     spec.parameters["event_interval_ticks"] = 1.0;
     match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
@@ -89,6 +92,34 @@ TEST_F(SavedTickTest, UnresolvedMatchServesNoEventThatItReplacesAfterResuming) {
   ASSERT_THAT(page.events, testing::Not(testing::IsEmpty()));
   EXPECT_LE(page.events.back().event.tick, result.saved_tick);
   EXPECT_FALSE(page.is_last_page);
+}
+
+class SavedTickKnownIssueTest : public SavedTickTest {
+ protected:
+  void SetUp() override { start_playing(5); }
+};
+
+TEST_F(SavedTickKnownIssueTest, ClientGetsTheSavedEventsOrAnotherReasonIfAStandbyAborts) {
+  set_member_conditions({.fsync_delay = 50ms});
+  cluster->run_for(300ms);
+  get_node(match.primary).kill();
+  get_node(match.standbys[0]).kill();
+  ASSERT_TRUE(wait_for_phase(MatchPhase::kAborted));
+  cluster->run_for(5s);
+  const EventSequence last_saved_event = find_last_saved_event(get_node_index(match.standbys[1]));
+  ASSERT_GE(last_saved_event, player->get_events().back().sequence);
+  expect_known_failure([&] {
+    EXPECT_TRUE(player->get_events().back().sequence == last_saved_event ||
+                player->get_client().get_disconnect_reason() != DisconnectReason::kMatchAborted);
+  });
+}
+
+TEST_F(SavedTickKnownIssueTest, ResultIsKnownToBeCompleteAfterAPowerLoss) {
+  restart_cluster_after_power_loss();
+  cluster->run_for(30s);
+  const auto result = call<MatchResult>(GetResultRequest{"m"});
+  ASSERT_THAT(result.missing_nodes, testing::IsEmpty());
+  expect_known_failure([&] { EXPECT_FALSE(result.may_lack_events); });
 }
 
 }  // namespace

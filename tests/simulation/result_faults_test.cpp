@@ -83,5 +83,39 @@ TEST(ResultFaultsTest, ResultIsUnchangedAfterTheLossOfItsAcknowledgement) {
   EXPECT_THAT(find_failures(scenario, "the result of", 200), IsEmpty());
 }
 
+TEST(ResultFaultsTest, ClientsAndTheResultHaveTheSavedEventsOfAnAbortedMatch) {
+  using enum FaultAction;
+  const Scenario scenario{
+      .warmup_s = 3,
+      .duration_s = 4,
+      .match = {.player_count = 32},
+      .faults = {{.at_s = 0,
+                  .action = kSlowDisk,
+                  .targets = {FaultTarget::kAllNodes},
+                  .duration_s = 4,
+                  .delay_ms = 50},
+                 {.at_s = 0.9, .action = kIsolateFromStore, .duration_s = 3},
+                 {.at_s = 0.95, .action = kIsolateFromClients, .duration_s = 3},
+                 {.at_s = 0.5, .action = kEventStorm, .duration_s = 0, .repeat_every_s = 0.02},
+                 {.at_s = 1, .action = kAbortMatch},
+                 {.at_s = 1, .action = kReadResult}}};
+  EXPECT_THAT(find_failures(scenario, "event", 5), IsEmpty());
+}
+
+TEST(ResultFaultsTest, ResultThatIsUnresolvedAndThenAbortedChangesItsRevision) {
+  using enum FaultAction;
+  using enum FaultTarget;
+  const Scenario scenario{
+      .warmup_s = 1,
+      .duration_s = 22,
+      .cluster = {.node_count = 3},
+      .match = {.player_count = 1},
+      .faults = {
+          {.at_s = 0.7, .action = kPowerLoss, .duration_s = 0.3},
+          {.at_s = 0.7, .action = kPowerLoss, .targets = {kStandby, kStandby}, .duration_s = 20},
+          {.at_s = 1, .action = kReadResult}}};
+  EXPECT_THAT(find_failures(scenario, "match-0", 3), IsEmpty());
+}
+
 }  // namespace
 }  // namespace tickwire

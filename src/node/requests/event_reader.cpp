@@ -99,7 +99,7 @@ void EventReader::handle_request(const ReadEventsRequest& request,
                                  Callback<ControlResponse> respond) {
   if (request.wait_time == 0s && request.types.empty() && !request.is_decoded &&
       request.limit <= kMaxPageSize) {
-    forward_read(request, /*is_internal=*/false,
+    forward_read(request, /*is_internal=*/false, kNever,
                  [first = request.first_sequence, respond = std::move(respond)](
                      ControlResponse response, const std::string& /*build*/) {
                    if (auto* const page = std::get_if<EventPage>(&response.body)) {
@@ -131,7 +131,7 @@ void EventReader::handle_request(const ReadEventsRequest& request,
   }
 }
 
-void EventReader::start_read(const Key& key, Duration hold_time) {
+void EventReader::start_read(const Key& key, Duration hold_time, TimePoint deadline) {
   if (!waiters_.has_waiters(key)) {
     waiters_.take_group(key);
     return;
@@ -146,12 +146,12 @@ void EventReader::start_read(const Key& key, Duration hold_time) {
        {},
        false,
        key.is_read_only},
-      /*is_internal=*/true,
+      /*is_internal=*/true, deadline,
       std::bind_front(&EventReader::handle_page, this, key, context_.get_now() + hold_time));
 }
 
 void EventReader::forward_read(const ReadEventsRequest& request, bool is_internal,
-                               ReadCallback respond) {
+                               TimePoint deadline, ReadCallback respond) {
   struct ReadState {
     const Operation* operation = nullptr;
     std::function<void()> release_slot = [] {};
@@ -166,6 +166,7 @@ void EventReader::forward_read(const ReadEventsRequest& request, bool is_interna
   if (is_internal) {
     operation->mark_internal_read();
   }
+  operation->set_deadline(std::min(deadline, context_.get_now() + kRequestTimeout));
   operation->schedule_timeout();
   if (request.wait_time > 0s) {  // The primary holds this read, and it rarely gets a full page.
     forward_request(context_, locator_, request, operation);
@@ -196,6 +197,7 @@ void EventReader::handle_page(const Key& key, TimePoint retry_time, const Contro
   Key next_key = key;
   next_key.sequence += page != nullptr ? page->events.size() : 0;
   bool is_new_group = false;
+  TimePoint scan_deadline = kNever;  // A waiter cannot finish while a read of its scan is pending.
   for (auto& [id, waiter] : waiters_.take_group(key)) {
     const Result<bool> can_continue = page != nullptr
                                           ? waiter.append_events(*page, layouts)
@@ -204,6 +206,7 @@ void EventReader::handle_page(const Key& key, TimePoint retry_time, const Contro
       waiter.finish(can_continue.get_status());
     } else if (*can_continue && ((is_scanning && context_.get_now() < waiter.scan_end_time) ||
                                  (waiter.page.events.empty() && !waiters_.has_expired(waiter)))) {
+      scan_deadline = std::min(scan_deadline, waiter.end_time + kRequestTimeout);
       is_new_group |= waiters_.return_waiter(next_key, id, std::move(waiter));
     } else {
       waiter.finish(response.status);
@@ -217,8 +220,9 @@ void EventReader::handle_page(const Key& key, TimePoint retry_time, const Contro
     waiters_.set_idle(next_key, response.status);
     time = std::max(time + kMinReadInterval, next_key == key ? retry_time : time);
   }
-  context_.scheduler.run_at(time,
-                            [=, this] { start_read(next_key, is_scanning ? 0s : kMaxHoldTime); });
+  context_.scheduler.run_at(time, [=, this] {
+    is_scanning ? start_read(next_key, 0s, scan_deadline) : start_read(next_key, kMaxHoldTime);
+  });
 }
 
 }  // namespace tickwire

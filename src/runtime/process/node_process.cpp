@@ -100,9 +100,7 @@ Status NodeProcess::finish_replay_uploads() {
 }
 
 void NodeProcess::collect_output() {
-  for (const std::function<void()>& task : tasks_.take_all()) {
-    task();
-  }
+  response_encoder_.encode_responses();
   const auto workers = threads_.get_workers();
   for (std::size_t index = 0; index < workers.size(); ++index) {
     for (const NodeEvent& event :

@@ -4,6 +4,7 @@
 #include "runtime/game/fork_server.h"
 #include "runtime/http/api_router.h"
 #include "runtime/http/response_budget.h"
+#include "runtime/http/response_encoder.h"
 #include "runtime/process/drain_timer.h"
 #include "runtime/process/node_monitor.h"
 #include "runtime/process/node_threads.h"
@@ -81,7 +82,7 @@ class NodeProcess {
   const ForkServer& fork_server_;
   NodeMonitor monitor_;
   WakeupEvent wakeup_;
-  Mailbox<std::function<void()>> tasks_;
+  ResponseEncoder response_encoder_;
   ResponseBudget response_budget_;
   std::mutex mode_mutex_;  // Makes all threads see the changes of `mode_` in one order.
   std::atomic<NodeMode> mode_ = NodeMode::kServing;

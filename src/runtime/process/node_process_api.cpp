@@ -1,4 +1,5 @@
 // Connects a node's HTTP server to its routes.
+#include "node/requests/operation.h"
 #include "runtime/http/api_fields.h"
 #include "runtime/http/broadcast_route.h"
 #include "runtime/process/node_process.h"
@@ -56,13 +57,13 @@ void NodeProcess::add_node_routes() {
 }
 
 void NodeProcess::submit_control_request(ControlRequest request, HttpResponder responder) {
-  auto respond = [this, responder = std::move(responder)](ControlResponse response) {
+  // The margin lets a page pass that the control plane has completed at its own timeout.
+  const TimePoint deadline =
+      read_monotonic_clock() + get_wait_time(request) + kRequestTimeout + 250ms;
+  auto respond = [this, deadline, responder = std::move(responder)](ControlResponse response) {
     std::shared_ptr<void> reservation = response_budget_.reserve_bytes(response);
-    tasks_.push([responder, response = std::move(response), reservation = std::move(reservation)] {
-      HttpResponse http_response = encode_control_response(response);
-      http_response.reservation = reservation;
-      responder(std::move(http_response));
-    });
+    response_encoder_.add_response(
+        {std::move(response), responder, deadline, std::move(reservation)});
     wakeup_.notify();
   };
   threads_.find_control_thread()->post_task(

@@ -33,7 +33,8 @@ Explanation explain_abort(const RunState& state, const TrackedMatch& match, Time
     return {};
   }
   const TimeInterval interval{match.end_time - kMaxAbortDelay, time};
-  if (state.options.allows_aborts || has_lost_too_many_replicas(state, match, interval) ||
+  if (state.options.allows_aborts || match.abort_reason.starts_with("the backend aborted") ||
+      has_lost_too_many_replicas(state, match, interval) ||
       was_majority_killed_or_partitioned(state, match, interval)) {
     return {.is_beyond_failure_model = true};
   }

@@ -49,6 +49,7 @@ inline constexpr auto kFaultActionNames = std::to_array<std::string_view>({"kill
                                                                            "restore_store",
                                                                            "store_full",
                                                                            "end_match",
+                                                                           "abort_match",
                                                                            "read_result",
                                                                            "acknowledge_result"});
 inline constexpr auto kGameVariantNames = std::to_array<std::string_view>(

@@ -245,6 +245,11 @@ std::string FaultSchedule::start_simulated_fault(const Fault& fault) {
     case FaultAction::kEndMatch:
       matches_.request_end(*first_match);
       break;
+    case FaultAction::kAbortMatch:
+      first_match->end_request_time = std::min(first_match->end_request_time, now);
+      state_.control.call(AbortMatchRequest{first_match->id},
+                          [](const ControlResponse&, TimePoint) {});
+      break;
     default:
       break;
   }
