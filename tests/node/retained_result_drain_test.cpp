@@ -38,23 +38,28 @@ TEST_F(RetainedResultDrainTest, ReplacedDiskDoesNotCountAsAHolder) {
   EXPECT_THAT(drain_node(*holders.at(2), kDrainTimeout + 1s), requires_disk());
 }
 
-// The node has a file of the match, and learns its end from the store.
+// The node has a file of the match, and learns its end with a periodic report.
 TEST_F(UploadTest, MatchThatEndsDuringTheDeregistrationDoesNotFailTheDrain) {
-  play_match();
-  SimulatedNode& node = get_node(match.standbys.at(0));
   bool is_deregistering = false;
-  cluster->get_store().set_interceptor([&](int /*node_index*/, const StoreRequest& request) {
-    const bool is_deregistration = std::holds_alternative<StoreDeregisterNode>(request);
-    is_deregistering |= is_deregistration;
-    return StoreRequestFault{.response_delay = is_deregistration ? 2900ms : 0ms};
-  });
-  node.start_drain();
-  ASSERT_TRUE(cluster->run_until([&] { return is_deregistering; }, 5s));
-  submit_end_request(get_node_index(match.primary));
-  EXPECT_FALSE(cluster->run_until(
-      [&] { return node.is_running() && !check_uploads(node.get_control_plane_stats()).is_ok(); },
-      4s));
-  EXPECT_FALSE(node.is_running());
+  for (Duration delay = 0s; delay < 4s; delay += 1s) {
+    start_cluster({.cluster = {.node_count = 6}});
+    match = create_match("m");
+    cluster->run_for(1s + delay);
+    SimulatedNode& node = get_node(match.standbys.at(0));
+    is_deregistering = false;
+    cluster->get_store().set_interceptor([&](int /*node_index*/, const StoreRequest& request) {
+      const bool is_deregistration = std::holds_alternative<StoreDeregisterNode>(request);
+      is_deregistering |= is_deregistration;
+      return StoreRequestFault{.response_delay = is_deregistration ? 1900ms : 0ms};
+    });
+    node.start_drain();
+    ASSERT_TRUE(cluster->run_until([&] { return is_deregistering; }, 5s));
+    submit_end_request(get_node_index(match.primary));
+    EXPECT_FALSE(cluster->run_until(
+        [&] { return node.is_running() && !check_uploads(node.get_control_plane_stats()).is_ok(); },
+        3s));
+    EXPECT_FALSE(node.is_running());
+  }
 }
 
 }  // namespace

@@ -47,24 +47,29 @@ class StoreRecoveryTest : public UploadTest {
 
 // The operator starts the mode in the restored database, which the nodes use only later.
 TEST_F(StoreRecoveryTest, PassOfThePreviousDatabaseDoesNotCount) {
-  start_nodes(3);
-  play_match_on_cluster();
-  end_match();
-  const Bytes current = create_backup();
-  get_store_data().restore_backup(backup);
-  start_recovery();
-  const Bytes restored = create_backup();
-  get_store_data().restore_backup(current);
-  cluster->run_for(15s + 500ms);
-  get_store_data().restore_backup(restored);
-  drop_reports();
-  cluster->run_for(10s);
-  EXPECT_THAT(read_state().reconciled_nodes, IsEmpty());
-  cluster->get_store().set_interceptor({});
-  cluster->run_for(10s);
-  EXPECT_THAT(read_state().reconciled_nodes, SizeIs(3));
-  EXPECT_TRUE(read_state().is_recovering);
-  EXPECT_TRUE(has_complete_result("m"));
+  for (Duration delay = 10s; delay < 15s; delay += 1s) {
+    start_nodes(3);
+    create_match("m");
+    end_match();
+    const Bytes current = create_backup();
+    get_store_data().restore_backup(backup);
+    start_recovery();
+    const Bytes restored = create_backup();
+    get_store_data().restore_backup(current);
+    cluster->run_for(delay);
+    get_store_data().restore_backup(restored);
+    cluster->get_store().set_interceptor([](int /*node_index*/, const StoreRequest& request) {
+      return StoreRequestFault{.drops_request =
+                                   !std::holds_alternative<StoreFinishReconciliation>(request)};
+    });
+    cluster->run_for(10s);
+    EXPECT_THAT(read_state().reconciled_nodes, IsEmpty());
+    cluster->get_store().set_interceptor({});
+    cluster->run_for(10s);
+    EXPECT_THAT(read_state().reconciled_nodes, SizeIs(3));
+    EXPECT_TRUE(read_state().is_recovering);
+    EXPECT_TRUE(has_complete_result("m"));
+  }
 }
 
 TEST_F(StoreRecoveryTest, UnannouncedRestoreNeitherDeniesNorReusesAnId) {
