@@ -36,6 +36,7 @@ mtype phases[DECISIONS + 2] = running;
 byte newest_revision;
 byte linked_revision = 1;
 mtype outcome = running;  // As published.
+bool has_synced_outcome;  // Some disk has had a final record.
 byte disk_fault_count;
 hidden byte loop_index;
 
@@ -44,6 +45,7 @@ hidden byte loop_index;
 
 inline publish_outcome(phase) {
   CHECK(single_outcome, outcome == running || outcome == phase);
+  CHECK(durable_outcome, has_synced_outcome);
   outcome = phase
 }
 
@@ -93,7 +95,7 @@ inline decide_record(voter_set, phase) {
 #ifdef OMIT_O3_LISTED_VOTER
 #define MAY_STORE(r) true
 #else
-#define MAY_STORE(r) (phases[r] != ended || HAS(listed_voters[r], _pid) || outcome == ended)
+#define MAY_STORE(r) (phases[r] == running || HAS(listed_voters[r], _pid) || outcome == phases[r])
 #endif
 
 #if defined(OMIT_O5_STOP)
@@ -123,6 +125,13 @@ inline decide_record(voter_set, phase) {
 #define HAS_REPORTS(r) (GET_REPORTERS(r) == listed_voters[r])
 #endif
 
+// The write to a stopped entry is one step with the publication, because no report depends on it.
+#ifdef OMIT_O4_STORE_OUTCOME
+#define STORE_RECOVERED_OUTCOME skip
+#else
+#define STORE_RECOVERED_OUTCOME has_synced_outcome = true
+#endif
+
 #define IS_UNUSED(v) (first_revisions[v] == 0)
 // Recovery follows a later record by starting again, so only its last record matters.
 #define FOR_REVISION(r) \
@@ -131,7 +140,7 @@ inline decide_record(voter_set, phase) {
        own.revision = r; \
        own.last_listed_revision = (HAS(listed_voters[r], _pid) -> r : own.last_listed_revision) } \
   :: d_step { _pid == 0 && r <= newest_revision && phases[r] == running && HAS_REPORTS(r) -> \
-       publish_outcome(aborted) }
+       STORE_RECOVERED_OUTCOME; publish_outcome(aborted) }
 
 active [VOTER_COUNT] proctype run_voter() {
   do
@@ -146,7 +155,10 @@ active [VOTER_COUNT] proctype run_voter() {
   // This voter replaces another.
   :: d_step { MAY_DECIDE && IS_UNUSED(_pid) -> decide_record(newest_voters & (newest_voters - 1) | BIT(_pid), running) }
   :: d_step { MAY_DECIDE && IS_LINKED -> decide_record(FINAL_VOTERS, ended) }
-  :: d_step { MAY_DECIDE -> decide_record(FINAL_VOTERS, aborted); publish_outcome(aborted) }
+  :: d_step { MAY_DECIDE -> decide_record(FINAL_VOTERS, aborted) }
+#ifdef OMIT_O3_ABORT_FSYNC
+  :: d_step { phases[own.revision] == aborted -> publish_outcome(aborted) }
+#endif
   FOR_REVISION(1)
   FOR_REVISION(2)
   FOR_REVISION(3)
@@ -158,14 +170,16 @@ active [VOTER_COUNT] proctype run_voter() {
 #endif
   :: d_step { own.state == live || own.state == stopping ->
        own.disk_revision = own.revision; own.disk_last_listed_revision = own.last_listed_revision;
+       has_synced_outcome = has_synced_outcome || phases[own.revision] != running;
        own.state = (own.state == stopping -> stopped : live) }
   // Voter::raise_linked_revision.
   :: d_step { own.state == live && own.disk_revision != NONE && own.last_listed_revision > 0 &&
               CONTINUES_CHAIN && LINK > linked_revision -> linked_revision = LINK }
 #ifdef OMIT_O3_FSYNC
-  :: d_step { phases[own.revision] == ended -> publish_outcome(ended) }
+  :: d_step { phases[own.revision] == ended -> has_synced_outcome = true; publish_outcome(ended) }
 #endif
-  :: d_step { own.disk_revision != NONE && phases[own.disk_revision] == ended -> publish_outcome(ended) }
+  :: d_step { own.disk_revision != NONE && phases[own.disk_revision] != running ->
+       publish_outcome(phases[own.disk_revision]) }
   :: d_step { own.state == live && phases[own.revision] == running -> own.state = stopping }
   // A restart, and VoterTable::restore_entry.
   :: d_step { own.state == live || own.state == stopping ->

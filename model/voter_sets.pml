@@ -13,5 +13,6 @@ hidden byte bit_counts[64] = {
   1, 2, 2, 3, 2, 3, 3, 4, 2, 3, 3, 4, 3, 4, 4, 5, 2, 3, 3, 4, 3, 4, 4, 5, 3, 4, 4, 5, 4, 5, 5, 6 };
 
 // Spin prints the expression of a failed assertion, so the invariant's name is part of it.
-hidden byte agreement, quorum_read, released_tick, standby_prefix, single_outcome, reports_possible;
+hidden byte agreement, quorum_read, released_tick, standby_prefix, single_outcome, durable_outcome,
+    reports_possible;
 #define CHECK(invariant, condition) invariant = ((condition) != 0); assert(invariant)

@@ -40,7 +40,7 @@ enum class AbortCause : std::uint8_t {
   kReplicasLost,  // The primary and a standby are gone.
   kNoSuccessor,   // The primary is gone, and no standby can continue.
   kQuorumLost,    // Outcome recovery found no final record.
-  kDiskFailure,   // The last frame is saved, but the voters could not fsync the earlier records.
+  kDiskFailure,   // No longer used.
 };
 
 // Both return the enumerator in snake case, such as "running" or "game_error".

@@ -15,6 +15,7 @@ Primary::Primary(ReplicaState& state, StreamSet& streams, const MatchConfig& pre
       reconfiguration_(state, streams),
       handover_(state, streams),
       witnesses_(state),
+      start_time_(now),
       update_time_(now) {
   state_.log.drop_incomplete_frames();
   state_.inherited_tick = state_.log.get_last_tick();
@@ -59,7 +60,9 @@ void Primary::record_member_changes(const MatchConfig& previous, TimePoint now) 
 
 void Primary::update(TimePoint now) {
   update_time_ = now;
-  advance_watermarks(state_, streams_, reconfiguration_.get_next_standbys(), now);
+  if (!may_be_aborted_elsewhere()) {
+    advance_watermarks(state_, streams_, reconfiguration_.get_next_standbys(), now);
+  }
   propose_finish_if_due(now);
   if (state_.requires_all_standbys()) {
     detect_stragglers(now);
@@ -131,7 +134,25 @@ bool Primary::can_append_frame() const {
   const LogPosition last = state_.log.get_last_position();
   return state_.simulated_tick == last.tick && !last.is_final && !state_.is_diverged &&
          !abort_request_ && !handover_.is_active() && !is_replication_window_full(state_) &&
-         !is_fenced_by_seal() && !are_all_receivers_unreachable();
+         !is_fenced_by_seal() && !are_all_receivers_unreachable() && !may_be_aborted_elsewhere();
+}
+
+// Rule L8. With a quorum, this primary would have removed a silent standby long before. The margin
+// covers the drift of the clocks, and the ticks that are on their way to the clients.
+bool Primary::may_be_aborted_elsewhere() const {
+  const TimePoint oldest_contact_time = update_time_ - state_.get_unreachable_timeout() * 4 / 5;
+  const std::size_t silent_count =
+      std::ranges::count_if(streams_, [&](const ReplicationStream& stream) {
+        return std::max(stream.get_progress().contact_time, start_time_) < oldest_contact_time &&
+               !stream.is_terminated() && streams_.is_listed(stream);
+      });
+  const auto may_vote = [&](const VoterEndpoint& witness) {
+    return state_.channel.get_monitor().get_liveness(witness.id, update_time_) !=
+           PeerLiveness::kTerminated;
+  };
+  return silent_count > 0 &&
+         state_.config.is_quorum(silent_count,
+                                 std::ranges::count_if(state_.config.witnesses, may_vote));
 }
 
 bool Primary::has_following_standby() const {
@@ -188,7 +209,7 @@ void Primary::propose_finish_if_due(TimePoint now) {
     return;
   }
   if (state_.is_end_saved()) {
-    state_.propose_end_when_linked(now);
+    state_.propose_end_when_linked(abort_request_, now);
   } else if (abort_request_) {
     state_.propose_abort(*abort_request_, now);
   }

@@ -29,6 +29,7 @@ class Primary {
   [[nodiscard]] std::vector<ReplicaEndpoint> list_ready_standbys() const;
   [[nodiscard]] int count_live_voters() const;
   [[nodiscard]] int get_desired_voter_count() const { return witnesses_.get_desired_voter_count(); }
+  [[nodiscard]] bool has_layout_deficit() const { return witnesses_.has_layout_deficit(); }
   [[nodiscard]] bool is_stepping_down() const {
     return is_fenced_by_seal() && reconfiguration_.is_stepping_down();
   }
@@ -45,6 +46,7 @@ class Primary {
   [[nodiscard]] bool has_promotable_standby() const;
   [[nodiscard]] bool has_following_standby() const;
   [[nodiscard]] bool is_fenced_by_seal() const;
+  [[nodiscard]] bool may_be_aborted_elsewhere() const;
   [[nodiscard]] bool are_all_receivers_unreachable() const;
   [[nodiscard]] bool has_sealed_standby() const;
   void record_member_changes(const MatchConfig& previous, TimePoint now);
@@ -61,6 +63,7 @@ class Primary {
   std::optional<AbortRequest> abort_request_;
   bool is_completion_unreported_ = false;
   bool was_protected_ = true;
+  TimePoint start_time_;
   TimePoint update_time_;
 };
 

@@ -356,7 +356,8 @@ bool Replica::is_degraded() const {
   const int tolerance = implementation_->get_state().options.failure_tolerance;
   return get_role() == ReplicaRole::kPrimary &&
          (std::ssize(list_promotable_standbys()) < tolerance ||
-          count_live_voters() <= 2 * tolerance);
+          count_live_voters() <= 2 * tolerance ||
+          implementation_->get_primary()->has_layout_deficit());
 }
 
 int Replica::get_desired_voter_count() const {

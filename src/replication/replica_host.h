@@ -8,6 +8,7 @@
 
 #include "common/endpoints.h"
 #include "common/entropy.h"
+#include "replication/cluster_layout.h"
 #include "replication/match_config.h"
 #include "replication/standby_rank.h"
 
@@ -64,9 +65,6 @@ struct WitnessRequest {
   std::vector<std::string> excluded_zones;
 };
 
-// The number of machines that can host a voter, by zone.
-using ZoneSizes = std::map<std::string, int>;
-
 // What a worker knows about its side of a possible partition.
 struct Connectivity {
   // When the worker last encoded a snapshot of any match.
@@ -100,7 +98,7 @@ class ReplicaHost {
   // exactly once, after returning. A witness that is never listed dismisses itself.
   virtual void find_witness(const WitnessRequest& request, WitnessCallback callback) = 0;
   // From the cached list of nodes, without those that drain. Called a few times per second.
-  virtual ZoneSizes get_zone_sizes() = 0;
+  virtual ClusterLayout get_cluster_layout() = 0;
   // Claims the match id for the incarnation of `record`, whose revision is 1. Calls `callback`
   // once, after returning: with success if the incarnation owns the id, and with an error, such as
   // kAlreadyExists, only if this call can no longer claim it. The replica is then discarded with

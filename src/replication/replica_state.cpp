@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration kLossLifetime = 1s;
 constexpr Duration kMaxRetainedSilence = 5s;
-constexpr Duration kLinkTimeout = 10s;
+// An abort request that races with the end of the match does not replace it before this time.
+constexpr Duration kMinLinkWait = 10s;
 
 }  // namespace
 
@@ -48,8 +49,9 @@ void ReplicaState::retain_third_voter(MatchConfig& proposal, TimePoint now) {
   }
 }
 
-void ReplicaState::propose_end_when_linked(TimePoint now) {
-  link_timeout_time_ = std::min(link_timeout_time_, now + kLinkTimeout);
+void ReplicaState::propose_end_when_linked(const std::optional<AbortRequest>& abort_request,
+                                           TimePoint now) {
+  link_wait_start_ = std::min(link_wait_start_, now);
   if (channel.is_linked()) {
     MatchOutcome outcome;
     outcome.phase = MatchPhase::kEnded;
@@ -58,13 +60,9 @@ void ReplicaState::propose_end_when_linked(TimePoint now) {
     return;
   }
   channel.get_monitor().send_periodic_messages(/*is_releasing=*/false, now);
-  // Only time in which the voters answer shows that their disks are the cause.
-  channel.poll_quorum(kMaxLag / 4, now);
-  if (!channel.has_answered_since(now - kMaxLag)) {
-    link_timeout_time_ = kNever;
-  } else if (now >= link_timeout_time_) {
-    propose_abort({AbortCause::kDiskFailure, "the voters could not fsync the match's records"},
-                  now);
+  if (abort_request && abort_request->cause == AbortCause::kRequested &&
+      now - link_wait_start_ >= kMinLinkWait) {
+    propose_abort(*abort_request, now);
   }
 }
 

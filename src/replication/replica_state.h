@@ -28,8 +28,8 @@ class ReplicaState {
   // Attaches the configuration if it is newer than `known_revision`, the destination's.
   void send(const ReplicaEndpoint& destination, const MessageBody& body, Revision known_revision);
   // Requires is_end_saved, and that no proposal is pending. Proposes `ended` once rule O2 allows
-  // it, or `aborted` if that takes too long.
-  void propose_end_when_linked(TimePoint now);
+  // it. If that takes long, it follows an `abort_request` of the backend.
+  void propose_end_when_linked(const std::optional<AbortRequest>& abort_request, TimePoint now);
   void propose_abort(const AbortRequest& request, TimePoint now);
   // Adopts `first_config` as revision 1 once the host has registered it, or sets
   // `registration_status`. Only the first call has an effect.
@@ -48,11 +48,15 @@ class ReplicaState {
   [[nodiscard]] ReplicaId get_id() const { return options.endpoint.id; }
   [[nodiscard]] bool is_sealed() const { return revision != 0 && sealed_term >= config.term; }
   // If frames suffice as heartbeats, one replaces a late frame before PrimaryMonitor counts it as
-  // late.
+  // late. The limit keeps a long failure timeout from starving the fixed timeouts.
   [[nodiscard]] Duration get_heartbeat_interval() const {
     const Duration interval = options.failure_timeout / 5;
-    return config.standby_count > 1 && count_ticks(interval) > 0 ? interval
-                                                                 : options.failure_timeout / 4;
+    return std::min(kMaxLag / 4, config.standby_count > 1 && count_ticks(interval) > 0
+                                     ? interval
+                                     : options.failure_timeout / 4);
+  }
+  [[nodiscard]] Duration get_unreachable_timeout() const {
+    return std::max(kUnreachableTimeout, 2 * options.failure_timeout);
   }
   // Rule D4: each listed standby has every released tick.
   [[nodiscard]] bool requires_all_standbys() const { return options.failure_tolerance > 1; }
@@ -129,7 +133,7 @@ class ReplicaState {
 
   // Set by `register_match`, whose callback holds a weak reference.
   std::shared_ptr<ReplicaState*> self_;
-  TimePoint link_timeout_time_ = kNever;
+  TimePoint link_wait_start_ = kNever;
   Bytes message_buffer_;
 };
 

@@ -379,6 +379,7 @@ void ReplicationStream::record_round_trip(std::uint64_t sequence, TimePoint now)
     const Duration path_sample = std::max(sample - timed_send_delay_, Duration::zero());
     min_round_trip_ = std::min(min_round_trip_.value_or(path_sample), path_sample);
   }
+  progress_.contact_time = timed_send_time_;
   timed_sequence_ = 0;
 }
 

@@ -15,6 +15,9 @@ struct StreamProgress {
   StandbyHealth health;
   std::optional<TimePoint> seal_time;  // When it first refused the sender's term.
   std::optional<TimePoint> ack_time;
+  // It has received a message that was sent at this time or later. An answer may be much older than
+  // its `ack_time`, after a pause of the sender.
+  TimePoint contact_time = TimePoint::min();
 };
 
 // Seeds a replica, then streams the log to it and repeats the ranges that it lacks. Slices serve as

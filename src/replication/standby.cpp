@@ -214,7 +214,7 @@ void Standby::handle_query(const ReplicaEndpoint& sender, const TakeoverQuery& q
   } while (!reply.slice.empty() && reply.offset < log.get_end_offset() &&
            reply.offset - query.offset < kMaxFetchBytes);
   if (takeover_) {
-    takeover_->handle_query(sender.id, query, now);
+    takeover_->handle_query(sender.id, query);
   }
 }
 
@@ -317,7 +317,7 @@ void Standby::propose_end_if_overdue(TimePoint now) {
   end_saved_time_ = std::min(end_saved_time_, now);
   const bool is_first_standby = state_.config.standbys.front().id == state_.get_id();
   if (now - end_saved_time_ >= (is_first_standby ? 1 : 2) * kEndRecordingDelay) {
-    state_.propose_end_when_linked(now);
+    state_.propose_end_when_linked(std::nullopt, now);
   }
 }
 
@@ -344,7 +344,7 @@ bool Standby::is_abandoned(TimePoint now) const {
   const bool may_be_listed = state_.revision != 0 || (seeder_ && seeder_->revision == 0);
   return seeder_ &&
          now - primary_.get_message_time() >=
-             (may_be_listed ? kUnreachableTimeout : kFirstStreamTimeout) &&
+             (may_be_listed ? state_.get_unreachable_timeout() : kFirstStreamTimeout) &&
          now >= state_.pause_detector.get_grace_end() &&
          (state_.revision == 0 ? !state_.is_registering() : state_.channel.has_answered_since(now));
 }

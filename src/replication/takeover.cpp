@@ -28,20 +28,23 @@ Takeover::Takeover(ReplicaState& state, StreamSet& learners, TimePoint now)
       selection_(state.config.standbys.front().id == state.get_id()),
       start_time_(now),
       query_time_(now),
+      update_time_(now),
       observation_start_(now) {
   for (const ReplicaEndpoint& standby : state_.config.standbys) {
     if (standby.id != state_.get_id()) {
-      peer_ = Peer{.endpoint = standby, .message_time = now};
+      peer_ = Peer{.endpoint = standby, .answer_time = now};
     }
   }
 }
 
 void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
   state_.channel.poll_quorum(std::min(now - start_time_, kQuorumPollInterval), now);
-  if (!state_.channel.has_answered_since(now - kMaxQuorumSilence) ||
-      now < state_.pause_detector.get_grace_end()) {
+  if (!state_.channel.has_answered_since(now - kMaxQuorumSilence)) {
     observation_start_ = now;
+  } else if (now < state_.pause_detector.get_grace_end()) {
+    observation_start_ += now - update_time_;
   }
+  update_time_ = now;
   update_peer_exclusion(now);
   if (!fetched_frames_ && can_seal(now)) {
     start_sealing(now);
@@ -53,9 +56,11 @@ void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
   if (state_.channel.get_proposal() != nullptr) {
     return;
   }
-  if (const auto abort = abort_request_ ? abort_request_ : find_abort_reason(primary, now)) {
+  if (const auto abort = abort_request_ && has_play_stopped(primary, now)
+                             ? abort_request_
+                             : find_abort_reason(primary, now)) {
     if (state_.is_end_saved()) {
-      state_.propose_end_when_linked(now);
+      state_.propose_end_when_linked(abort_request_, now);
     } else {
       state_.propose_abort(*abort, now);
     }
@@ -76,10 +81,10 @@ void Takeover::update_peer_exclusion(TimePoint now) {
     return;
   }
   const TimePoint silence_start =
-      std::max(peer->message_time, state_.pause_detector.get_grace_end());
+      std::max(peer->unanswered_since, state_.pause_detector.get_grace_end());
   const Duration timeout =
       state_.options.failure_timeout / 2 + state_.channel.get_monitor().get_round_trip_time();
-  const bool is_excluded = (peer->is_terminated || now - silence_start >= timeout) &&
+  const bool is_excluded = (peer->is_terminated || silence_start <= now - timeout) &&
                            !state_.is_diverged &&
                            state_.log.get_last_tick() >= state_.config.min_tick;
   if (is_excluded != excluded_peer_.has_value()) {
@@ -94,7 +99,7 @@ void Takeover::update_peer_exclusion(TimePoint now) {
 }
 
 bool Takeover::is_peer_answering(TimePoint now) const {
-  return peer_ && !peer_->is_terminated && now - peer_->message_time < kMaxQueryInterval;
+  return peer_ && !peer_->is_terminated && now - peer_->answer_time < kMaxQueryInterval;
 }
 
 bool Takeover::can_seal(TimePoint now) const {
@@ -128,7 +133,8 @@ bool Takeover::is_candidate() const {
 
 void Takeover::send_queries(TimePoint now) {
   query_time_ = now + std::clamp((now - start_time_) / 16, kMinQueryInterval, kMaxQueryInterval);
-  if (const std::optional<Peer>& peer = get_other_standby()) {
+  if (std::optional<Peer>& peer = get_other_standby()) {
+    peer->unanswered_since = std::min(peer->unanswered_since, now);
     const TakeoverQuery query{.is_seal = fetched_frames_.has_value(),
                               .offset = fetched_frames_ ? fetched_frames_->get_end_offset() : 0,
                               .bid = state_.make_bid(get_decision())};
@@ -140,15 +146,15 @@ void Takeover::send_queries(TimePoint now) {
   state_.send(state_.config.primary, TakeoverQuery{}, 0);
 }
 
-void Takeover::handle_query(ReplicaId sender, const TakeoverQuery& query, TimePoint now) {
-  if (record_peer_message(sender, now)) {
+void Takeover::handle_query(ReplicaId sender, const TakeoverQuery& query) {
+  if (peer_ && sender == peer_->endpoint.id) {
     peer_->has_lost_primary = true;
     selection_.handle_peer_bid(query.bid);
   }
 }
 
 void Takeover::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoint now) {
-  if (!record_peer_message(sender, now)) {
+  if (!record_peer_answer(sender, now)) {
     return;
   }
   peer_->has_lost_primary = reply.has_lost_primary;
@@ -174,12 +180,13 @@ void Takeover::handle_replica_gone(ReplicaId id) {
   }
 }
 
-bool Takeover::record_peer_message(ReplicaId sender, TimePoint now) {
+bool Takeover::record_peer_answer(ReplicaId sender, TimePoint now) {
   std::optional<Peer>& peer = get_other_standby();
   if (!peer || sender != peer->endpoint.id) {
     return false;
   }
-  peer->message_time = now;
+  peer->answer_time = now;
+  peer->unanswered_since = kNever;
   update_peer_exclusion(now);
   return peer_.has_value();
 }
@@ -274,9 +281,17 @@ void Takeover::append_fetched_frames() {
                           fetched_frames_->get_slice(offset, fetched_frames_->get_byte_count()));
 }
 
+// Otherwise the primary and the other standby may be playing behind a partition, and a requested
+// abort waits as long as one for silence does (rule L8).
+bool Takeover::has_play_stopped(const PrimaryMonitor& primary, TimePoint now) const {
+  return primary.is_terminated() || has_sealed_all() ||
+         (state_.is_sealed() && peer_ && peer_->is_terminated) ||
+         is_unreachable(primary.get_message_time(), now);
+}
+
 // Silence counts only while a quorum answers: a live primary would have removed this standby.
 bool Takeover::is_unreachable(TimePoint message_time, TimePoint now) const {
-  return std::max(message_time, observation_start_) <= now - kUnreachableTimeout;
+  return std::max(message_time, observation_start_) <= now - state_.get_unreachable_timeout();
 }
 
 std::optional<AbortRequest> Takeover::find_abort_reason(const PrimaryMonitor& primary,
@@ -285,12 +300,12 @@ std::optional<AbortRequest> Takeover::find_abort_reason(const PrimaryMonitor& pr
     return std::nullopt;
   }
   const bool is_peer_lost =
-      peer_ && (peer_->is_terminated || is_unreachable(peer_->message_time, now));
+      peer_ && (peer_->is_terminated || is_unreachable(peer_->answer_time, now));
   // A member that is only silent may be playing on the other side of a partition.
   const bool depends_on_silence =
       !primary.is_terminated() || (is_peer_lost && !peer_->is_terminated);
   if (depends_on_silence &&
-      !state_.channel.get_monitor().is_release_older_than(kUnreachableTimeout, now)) {
+      !state_.channel.get_monitor().is_release_older_than(state_.get_unreachable_timeout(), now)) {
     return std::nullopt;
   }
   if (!has_sealed_all()) {

@@ -22,7 +22,7 @@ class Takeover {
   [[nodiscard]] TimePoint get_next_deadline() const { return query_time_; }
 
   // Both require a message of this revision. A query shows that its sender has lost the primary.
-  void handle_query(ReplicaId sender, const TakeoverQuery& query, TimePoint now);
+  void handle_query(ReplicaId sender, const TakeoverQuery& query);
   void handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoint now);
   void handle_replica_gone(ReplicaId id);
   void request_abort(AbortRequest request) { abort_request_ = std::move(request); }
@@ -44,7 +44,10 @@ class Takeover {
 
   struct Peer {
     ReplicaEndpoint endpoint;
-    TimePoint message_time;
+    // Only an answer is a sign of life, because a standby that receives nothing still sends
+    // queries.
+    TimePoint answer_time;
+    TimePoint unanswered_since = kNever;  // The send time of the first query after that answer.
     bool has_lost_primary = false;
     bool is_terminated = false;
     bool is_game_outdated = false;
@@ -53,7 +56,7 @@ class Takeover {
   };
 
   // Returns false if `sender` is not the other standby.
-  bool record_peer_message(ReplicaId sender, TimePoint now);
+  bool record_peer_answer(ReplicaId sender, TimePoint now);
   std::optional<Peer>& get_other_standby() { return peer_ ? peer_ : excluded_peer_; }
   void update_peer_exclusion(TimePoint now);
   [[nodiscard]] bool is_peer_answering(TimePoint now) const;
@@ -71,6 +74,7 @@ class Takeover {
   // Returns why the match cannot be recovered, if it cannot.
   [[nodiscard]] std::optional<AbortRequest> find_abort_reason(const PrimaryMonitor& primary,
                                                               TimePoint now) const;
+  [[nodiscard]] bool has_play_stopped(const PrimaryMonitor& primary, TimePoint now) const;
   [[nodiscard]] bool is_unreachable(TimePoint message_time, TimePoint now) const;
 
   ReplicaState& state_;
@@ -81,8 +85,10 @@ class Takeover {
   std::optional<AbortRequest> abort_request_;
   TimePoint start_time_;
   TimePoint query_time_;
+  TimePoint update_time_;
   LogOffset fetch_end_offset_ = 0;  // Where the answer to the last query ends at most.
-  // Since this time, this replica has run and has reached a quorum without interruption.
+  // Since this time, this replica has reached a quorum without interruption. Its own pauses move
+  // it.
   TimePoint observation_start_;
   std::optional<FrameLog> fetched_frames_;  // Set once sealing has started.
   std::optional<TimePoint> sealed_all_time_;

@@ -53,6 +53,28 @@ bool WitnessSelector::needs_replacement(const VoterEndpoint& witness, TimePoint 
          (peer != nullptr && peer->status && peer->status->is_draining);
 }
 
+// A list of nodes that is incomplete must not cost the match a working voter.
+ClusterLayout WitnessSelector::get_layout(ReplicaConfiguration config) const {
+  ClusterLayout layout = state_.host.get_cluster_layout();
+  const auto include_voters = [&](ZoneSizes& sizes) {
+    for (const auto& [zone, count] : count_voters_by_zone(config)) {
+      sizes[zone] = std::max(sizes[zone], count);
+    }
+  };
+  include_voters(layout.voter_machines);
+  config.witnesses.clear();
+  include_voters(layout.replica_machines);
+  return layout;
+}
+
+bool WitnessSelector::has_layout_deficit() const {
+  const int failure_tolerance = state_.options.failure_tolerance;
+  const LayoutTolerance tolerance = compute_layout_tolerance(
+      get_layout(state_.config), state_.config.standby_count, failure_tolerance);
+  return tolerance.machine_count < failure_tolerance ||
+         (tolerance.tolerates_zone_loss && !survives_zone_loss(state_.config, failure_tolerance));
+}
+
 bool WitnessSelector::select_witnesses(MatchConfig& config, TimePoint now) {
   std::erase_if(candidates_, [&](const Candidate& candidate) {
     return now >= candidate.expiry_time || config.find_voter(candidate.endpoint.id) != nullptr;
@@ -67,12 +89,10 @@ bool WitnessSelector::select_witnesses(MatchConfig& config, TimePoint now) {
   // If the decision is delayed, the candidates dismiss themselves, so they must be a minority.
   const int max_voter_count = 2 * static_cast<int>(config.count_voters()) - 1;
 
-  // A list of nodes that is incomplete must not cost the match a working voter.
-  ZoneSizes zone_sizes = state_.host.get_zone_sizes();
-  for (const auto& [zone, count] : count_voters_by_zone(config)) {
-    zone_sizes[zone] = std::max(zone_sizes[zone], count);
-  }
-  desired_voter_count_ = tickwire::get_desired_voter_count(config.standby_count, zone_sizes);
+  const ClusterLayout layout = get_layout(config);
+  desired_voter_count_ =
+      compute_layout_tolerance(layout, config.standby_count, state_.options.failure_tolerance)
+          .voter_count;
   const int voter_count = std::min(desired_voter_count_, max_voter_count);
   for (const Candidate& candidate : candidates_) {
     config.witnesses.push_back(candidate.endpoint);
@@ -80,7 +100,7 @@ bool WitnessSelector::select_witnesses(MatchConfig& config, TimePoint now) {
   remove_surplus_witnesses(config, voter_count);
   dismiss_unused_candidates(config, now);
 
-  const int zone_limit = get_zone_voter_limit(desired_voter_count_, zone_sizes);
+  const int zone_limit = get_zone_voter_limit(desired_voter_count_, layout.voter_machines);
   const ZoneSizes counts = count_voters_by_zone(config);
   if (std::cmp_greater_equal(config.count_voters(), voter_count) &&
       std::ranges::all_of(config.witnesses, [&](const VoterEndpoint& witness) {

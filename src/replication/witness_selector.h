@@ -24,6 +24,9 @@ class WitnessSelector {
   void exclude_machine(const std::string& machine, TimePoint now);
 
   [[nodiscard]] int get_desired_voter_count() const { return desired_voter_count_; }
+  // True if the cluster cannot give the match its `failure_tolerance`, or if it tolerates the loss
+  // of a zone and the current record does not.
+  [[nodiscard]] bool has_layout_deficit() const;
 
  private:
   // A witness that has been created, and that no record has listed yet.
@@ -33,6 +36,7 @@ class WitnessSelector {
   };
 
   [[nodiscard]] bool needs_replacement(const VoterEndpoint& witness, TimePoint now) const;
+  [[nodiscard]] ClusterLayout get_layout(ReplicaConfiguration config) const;
   void dismiss_unused_candidates(const MatchConfig& config, TimePoint now);
   void start_search(const MatchConfig& config, int zone_limit, TimePoint now);
   void handle_search_result(const Result<VoterEndpoint>& result, bool can_relax_zones,

@@ -299,12 +299,12 @@ TEST_F(ClusterTest, SilentCreatorsAreNoEvidenceOfACrash) {
   cluster->submit_request(kRouterIndex, CreateMatchRequest{make_test_spec("m")},
                           [&](const ControlResponse& response) { status = response.status; });
   std::set<int> creator_indices;
+  const double idle_capacity = cluster->get_node(0).get_worker_stats().spare_capacity;
   const auto block_new_creators = [&] {
     for (int index = 0; index < kRouterIndex; ++index) {
       SimulatedNode& node = cluster->get_node(index);
       // A match that loads has already reserved its capacity.
-      if (node.get_worker_stats().spare_capacity <
-              cluster->get_node(kRouterIndex).get_worker_stats().spare_capacity - 0.01 &&
+      if (node.get_worker_stats().spare_capacity < idle_capacity - 0.01 &&
           creator_indices.insert(index).second) {
         cluster->get_queue().post(cluster->get_time() + 1200ms,
                                   [&] { node.block_output_to(cluster->get_node(kRouterIndex)); });

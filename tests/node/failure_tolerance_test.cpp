@@ -36,8 +36,26 @@ TEST_F(FailureToleranceTest, ResultIsCompleteAfterThePrimaryAndAStandbyLoseTheir
   EXPECT_FALSE(call<MatchResult>(GetResultRequest{"m"}, node_index).may_lack_events);
 }
 
-TEST_F(FailureToleranceTest, MatchOnFourMachinesIsDegraded) {
-  start_tolerant_match(4);
+TEST_F(FailureToleranceTest, ClusterThatCannotSurviveTwoFailuresRefusesTheMatch) {
+  MatchSpec spec = make_test_spec("m");
+  spec.failure_tolerance = 2;
+  for (const auto& [node_count, witness_node_count] : {std::pair(4, 0), {3, 2}}) {
+    start_cluster(
+        {.cluster = {.node_count = node_count, .witness_node_count = witness_node_count}});
+    EXPECT_THAT(get_error(CreateMatchRequest{spec}),
+                is_error(StatusCode::kFailedPrecondition, "needs 5 machines"));
+  }
+}
+
+TEST_F(FailureToleranceTest, MatchStartsDegradedWhileAMachineIsDrained) {
+  start_cluster({.cluster = {.node_count = 5, .witness_node_count = 1}});
+  cluster->run_for(1s);
+  cluster->get_node(3).start_drain();
+  cluster->get_node(4).start_drain();
+  cluster->run_for(10s);
+  MatchSpec spec = make_test_spec("m");
+  spec.failure_tolerance = 2;
+  call<MatchStatus>(CreateMatchRequest{spec});
   EXPECT_TRUE(get_progress(0).is_degraded);
 }
 

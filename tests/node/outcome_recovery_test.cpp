@@ -1,5 +1,7 @@
 // Matches that have lost all of their replicas, or a majority of their voters.
+#include "node/control_plane/drain_status.h"
 #include "node/voting_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -46,6 +48,56 @@ TEST_F(OutcomeRecoveryTest, AbortThatTheStoreLacksOutlivesARestartWithoutTheOthe
   set_all_conditions({});
   cluster->get_node(0).restart();
   EXPECT_TRUE(wait_for_phase(MatchPhase::kAborted, 5s));
+}
+
+TEST_F(OutcomeRecoveryTest, PublishedAbortOutlivesAnImmediatePowerLossWithoutTheLastNode) {
+  start_match(/*node_count=*/3);
+  apply_to_nodes(voters, &SimulatedNode::kill);
+  apply_to_nodes(std::span(voters).first(2), &SimulatedNode::restart);
+  ASSERT_TRUE(wait_for_phase(MatchPhase::kUnresolved, 30s));
+  set_all_conditions({.blocks_store = true, .fsync_delay = 300ms});
+  get_node(voters.back()).restart();
+  ASSERT_TRUE(
+      cluster->run_until([&] { return count_events(NodeEventKind::kMatchAborted) > 0; }, 40s));
+  apply_to_nodes(voters, &SimulatedNode::lose_power);
+  set_all_conditions({});
+  get_node(voters.front()).restart();
+  EXPECT_TRUE(wait_for_phase(MatchPhase::kAborted, 5s));
+}
+
+TEST_F(OutcomeRecoveryTest, DecidedAbortIsPublishedOnlyAfterAnFsync) {
+  start_match(/*node_count=*/5);
+  apply_to_nodes(get_replicas().first(2), &SimulatedNode::kill);
+  cluster->run_for(5s);
+  set_all_conditions({.is_disk_full = true});
+  EXPECT_FALSE(wait_for_phase(MatchPhase::kAborted, 10s));
+  set_all_conditions({});
+  EXPECT_TRUE(wait_for_phase(MatchPhase::kAborted, 5s));
+}
+
+TEST_F(OutcomeRecoveryTest, DrainWaitsForTheOutcomeOrTheAcknowledgementOfAnUnresolvedMatch) {
+  for (const bool is_acknowledged : {false, true}) {
+    start_match(/*node_count=*/3);
+    apply_to_nodes(voters, &SimulatedNode::kill);
+    apply_to_nodes(std::span(voters).first(2), &SimulatedNode::restart);
+    ASSERT_TRUE(wait_for_phase(MatchPhase::kUnresolved, 30s));
+    SimulatedNode& node = get_node(voters.front());
+    node.start_drain();
+    cluster->run_for(1min);
+    ASSERT_TRUE(node.is_running());
+    EXPECT_THAT(check_uploads(node.get_control_plane_stats()),
+                is_error(StatusCode::kUnavailable, "may need this node's vote"));
+    if (is_acknowledged) {
+      call<std::monostate>(AcknowledgeResultRequest{"m"}, get_node_index(voters[1]));
+      EXPECT_TRUE(cluster->run_until([&] { return !node.is_running(); }, 10s));
+    } else {
+      get_node(voters.back()).restart();
+      EXPECT_TRUE(cluster->run_until(
+          [&] { return node.get_control_plane_stats().required_vote_count == 0; }, 10s));
+      cluster->run_for(1s);
+    }
+    EXPECT_EQ(read_record().is_final(), !is_acknowledged);
+  }
 }
 
 TEST_F(OutcomeRecoveryTest, NoNodeAnswersUnresolvedAfterAnOutcomeThatTheStoreLacks) {
@@ -183,6 +235,48 @@ TEST_F(OutcomeRecoveryTest, PowerLossAtAnyMomentOfTheEndChangesNoPublishedOutcom
     EXPECT_EQ(count_events(NodeEventKind::kMatchAborted) > 0, phase == MatchPhase::kAborted);
   }
   EXPECT_THAT(outcomes, testing::ElementsAre(MatchPhase::kEnded, MatchPhase::kAborted));
+}
+
+TEST_F(OutcomeRecoveryTest, FinishedMatchWaitsForItsFirstVotersUntilTheBackendAbortsIt) {
+  start_match(/*node_count=*/2, /*standby_count=*/1);
+  get_node(voters[0]).set_conditions({.fsync_delay = 1h});
+  get_node(voters[1]).wipe_disk();
+  get_node(voters[1]).restart();
+  cluster->run_for(900ms);
+  get_node(voters[0]).wipe_disk();
+  set_all_conditions({});
+  get_node(voters[0]).restart();
+  cluster->run_for(3s);
+  submit_end_request(0);
+  cluster->run_for(1min);
+  ASSERT_EQ(read_phase(), MatchPhase::kRunning);
+  call<AppliedTick>(AbortMatchRequest{"m"});
+  EXPECT_TRUE(wait_for_phase(MatchPhase::kAborted, 1s));
+}
+
+using OldDisksKnownIssueTest = VotingTest;
+
+// See journal/end-on-old-disks.md.
+TEST_F(OldDisksKnownIssueTest, EndHoldsAfterEveryDiskIsReplacedByAnOlderCopy) {
+  start_match(/*node_count=*/2, /*standby_count=*/1);
+  set_all_conditions({.blocks_store = true});
+  const std::array backups{get_node(voters[0]).get_disk().clone(),
+                           get_node(voters[1]).get_disk().clone()};
+  call<AppliedTick>(EndMatchRequest{"m"});
+  for (std::size_t index = 0; index < backups.size(); ++index) {
+    get_node(voters[index]).wipe_disk();
+    FileSystem& disk = get_node(voters[index]).get_disk();
+    const std::vector<FileInfo> files = *backups.at(index)->list_files();
+    for (const FileInfo& file : files) {
+      Bytes content;
+      ASSERT_TRUE(backups.at(index)->read_file(file.name, 0, file.size, content).is_ok());
+      ASSERT_TRUE((*disk.create_file(file.name))->append(content).is_ok());
+    }
+  }
+  set_all_conditions({});
+  restart_stopped_nodes();
+  ASSERT_TRUE(cluster->run_until([&] { return read_record().is_final(); }, 10s));
+  expect_known_failure([&] { EXPECT_EQ(read_phase(), MatchPhase::kEnded); });
 }
 
 }  // namespace

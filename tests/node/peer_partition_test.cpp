@@ -31,6 +31,14 @@ class PeerPartitionTest : public VotingTest {
     }
   }
 
+  // The standby that receives the request waits until the minority must have stopped (rule L8).
+  void abort_in_majority() {
+    const int node_index = get_node_index(match.standbys.at(1));
+    EXPECT_EQ(get_error(AbortMatchRequest{"m"}, node_index).get_code(), StatusCode::kUnavailable);
+    cluster->run_for(6s);
+    call<AppliedTick>(AbortMatchRequest{"m"}, node_index);
+  }
+
   void expect_match_to_play() {
     const std::size_t event_count = players.back().get_events().size();
     cluster->run_for(2s);
@@ -90,7 +98,7 @@ TEST_F(PeerPartitionTest, MatchWhoseReplicasCannotSendIsNotAborted) {
   EXPECT_FALSE(read_record().is_final());
 }
 
-// The primary and one standby still release ticks, while the other three voters abort the match.
+// The primary and one standby release ticks until shortly before the other three voters abort.
 TEST_F(PeerPartitionTest, MinorityGivesNoAnswerOfARunningMatchAfterTheAbort) {
   start_playing(5);
   set_conditions(get_replicas().first(2), {.is_partitioned_from_peers = true});
@@ -112,12 +120,11 @@ TEST_F(PeerPartitionTest, MinorityLearnsTheAbortFromTheStore) {
   EXPECT_EQ(players.back().get_client().get_disconnect_reason(), DisconnectReason::kMatchAborted);
 }
 
-// A requested abort does not wait for the timeout of rule L6.
 TEST_F(PeerPartitionTest, MinorityIssuesNoTokenAfterARequestedAbort) {
   start_playing(5);
   set_conditions(get_replicas().first(2), {.is_partitioned_from_peers = true});
   cluster->run_for(500ms);
-  call<AppliedTick>(AbortMatchRequest{"m"}, get_node_index(match.standbys.at(1)));
+  abort_in_majority();
   const Status status = get_error(IssueTokenRequest{"m", "p"}, get_node_index(match.primary));
   EXPECT_FALSE(status.is_ok());
 }
@@ -125,16 +132,21 @@ TEST_F(PeerPartitionTest, MinorityIssuesNoTokenAfterARequestedAbort) {
 class RequestedAbortInPartitionTest : public PeerPartitionTest,
                                       public testing::WithParamInterface<ControlRequest> {};
 
-// The request is the first after the abort, and the minority still releases ticks.
+// The minority still releases ticks during the first request. The second follows the abort.
 TEST_P(RequestedAbortInPartitionTest, MinorityDoesNotConfirmTheRequest) {
   start_playing(5);
   set_conditions(get_replicas().first(2),
                  {.is_partitioned_from_peers = true, .blocks_store = true});
-  call<AppliedTick>(AbortMatchRequest{"m"}, get_node_index(match.standbys.at(1)));
   const std::size_t event_count = players.back().get_events().size();
   EXPECT_EQ(get_error(GetParam(), get_node_index(match.primary)).get_code(),
             StatusCode::kUnavailable);
   EXPECT_GT(players.back().get_events().size(), event_count);
+  std::ignore = get_error(AbortMatchRequest{"m"}, get_node_index(match.standbys.at(1)));
+  ASSERT_TRUE(wait_for_phase(MatchPhase::kAborted, 5s));
+  const std::size_t final_event_count = players.back().get_events().size();
+  EXPECT_EQ(get_error(GetParam(), get_node_index(match.primary)).get_code(),
+            StatusCode::kUnavailable);
+  EXPECT_EQ(players.back().get_events().size(), final_event_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Requests, RequestedAbortInPartitionTest,
@@ -143,14 +155,14 @@ INSTANTIATE_TEST_SUITE_P(Requests, RequestedAbortInPartitionTest,
                                          KickPlayerRequest{"m", "player"}, ReadEventsRequest{"m"}),
                          [](const auto& test) { return std::to_string(test.param.index()); });
 
-// An abort needs no fsync, so the restarted voters cannot tell whether they had decided one.
+// No disk has the abort, so the restarted voters cannot tell whether they had decided one.
 TEST_F(PeerPartitionTest, MinorityGivesNoAnswerAfterTheMajorityHasAbortedAndRestarted) {
   start_playing(5);
   set_conditions(get_replicas().first(2),
                  {.is_partitioned_from_peers = true, .blocks_store = true});
   const auto majority = std::span(voters).subspan(2);
   set_conditions(majority, {.blocks_store = true, .fsync_delay = 1min});
-  call<AppliedTick>(AbortMatchRequest{"m"}, get_node_index(match.standbys.at(1)));
+  ASSERT_TRUE(cluster->run_until([&] { return cluster->get_record("m").config.is_final(); }, 12s));
   apply_to_nodes(majority, &SimulatedNode::lose_power);
   set_all_conditions({});
   apply_to_nodes(majority, &SimulatedNode::restart);

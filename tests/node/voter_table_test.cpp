@@ -84,6 +84,11 @@ class VoterTableTest : public testing::Test,
           ++report_count;
           respond(reports.at(request.voter_id));
         });
+    context.rpc.serve<StoreOutcomeRequest>([this](const auto& request, const auto& respond) {
+      respond(stores_outcome ? std::optional(PublishedRecord{"m", request.record.revision,
+                                                             request.record.config})
+                             : std::nullopt);
+    });
     recovery_.emplace(context, registry, locator_);
     registry.add_record(make_record(1));
     context.messages.send_to_control_plane(VotersLoaded{});
@@ -108,6 +113,7 @@ class VoterTableTest : public testing::Test,
   VoterMessageBody last_message_body;
   std::map<ReplicaId, Bytes> written_entries;
   int report_count = 0;
+  bool stores_outcome = true;
 
  private:
   std::span<std::byte> add_datagram(const Address& /*destination*/, std::size_t size) override {
@@ -267,6 +273,12 @@ TEST_F(VoterTableTest, VoterWithoutAnEntryHasAReportOnlyIfItsIdIsUnused) {
 TEST_F(VoterTableTest, RecoveryAbortsWithAllReports) {
   run_recovery({{1, make_record(1)}, {2, make_record(1)}});
   EXPECT_TRUE(has_published(MatchPhase::kAborted));
+}
+
+TEST_F(VoterTableTest, RecoveryHasNoOutcomeUntilADiskHasIt) {
+  stores_outcome = false;
+  run_recovery({{1, make_record(1)}, {2, make_record(1)}});
+  EXPECT_TRUE(has_published(MatchPhase::kRunning));
 }
 
 TEST_F(VoterTableTest, RecoveryHasNoOutcomeWhileAReportIsMissing) {

@@ -77,14 +77,17 @@ TEST_F(WitnessTest, DrainMovesAWitnessWithoutTheStore) {
   call<AppliedTick>(SendCommandRequest{"m", "emit"}, get_node_index(match.primary));
 }
 
-TEST_F(WitnessTest, DrainDoesNotWaitForAMatchWithoutReplicas) {
+TEST_F(WitnessTest, DrainKeepsTheVoteOfAMatchWithoutReplicas) {
   start_match(/*node_count=*/5);
   apply_to_nodes(get_replicas(), &SimulatedNode::kill);
   SimulatedNode& node = get_node(voters.back());
   node.start_drain();
-  cluster->run_for(5s);
+  cluster->run_for(1min);
   ASSERT_TRUE(node.is_running());
-  EXPECT_TRUE(cluster->run_until([&] { return !node.is_running(); }, 20s));
+  EXPECT_EQ(node.get_control_plane_stats().required_vote_count, 1U);
+  apply_to_nodes(get_replicas(), &SimulatedNode::restart);
+  EXPECT_TRUE(cluster->run_until([&] { return !node.is_running(); }, 10s));
+  EXPECT_EQ(read_phase(), MatchPhase::kAborted);
 }
 
 TEST_F(WitnessTest, WitnessOnlyNodeLetsEitherOfTwoZonesFail) {

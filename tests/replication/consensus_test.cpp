@@ -153,17 +153,78 @@ TEST(ConsensusTest, MatchWithoutAQuorumHasNoOutcomeUntilEveryVoterReports) {
   EXPECT_TRUE(match.run_until(is_aborted, 50ms));
 }
 
-TEST(ConsensusTest, EndWaitsUntilEachEarlierRevisionHasASuccessorOnDisk) {
-  RunningMatch match({.machine_count = 10});
-  const std::vector<VoterEndpoint> first_voters = match.config.list_voters();
-  for (const VoterEndpoint& voter : first_voters) {
-    match.machines[RunningMatch::get_machine(voter)].fsync_time = 1h;
-    match.set_draining(RunningMatch::get_machine(voter), true);
+// The match runs its last tick on new voters, while the disks of all first voters take 40 s.
+class UnlinkedEndTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const VoterEndpoint& voter : match.config.list_voters()) {
+      match.machines[RunningMatch::get_machine(voter)].fsync_time = 40s;
+      match.set_draining(RunningMatch::get_machine(voter), true);
+    }
+    match.run_for(5s);
+    match.final_tick = match.released.size() + 3;
+    match.run_for(20s);
+    ASSERT_EQ(match.config.phase, MatchPhase::kRunning) << match.describe_state();
   }
-  match.run_for(5s);
-  match.final_tick = match.released.size() + 3;
-  match.run_for(11s);
-  EXPECT_EQ(match.config.abort_cause, AbortCause::kDiskFailure) << match.describe_state();
+
+  RunningMatch match{{.machine_count = 10}};
+};
+
+TEST_F(UnlinkedEndTest, EndWaitsUntilEachEarlierRevisionHasASuccessorOnDisk) {
+  match.run_for(20s);
+  EXPECT_EQ(match.config.phase, MatchPhase::kEnded) << match.describe_state();
+}
+
+TEST_F(UnlinkedEndTest, BackendCanAbortTheMatch) {
+  match.get_primary().replica.abort_match(AbortCause::kRequested, "", match.now);
+  match.run_for(1s);
+  EXPECT_EQ(match.config.abort_cause, AbortCause::kRequested) << match.describe_state();
+}
+
+// The primary and the first standby lose the other three voters.
+class MinorityTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const int inner : {0, match.get_standby_machine(0)}) {
+      for (const int outer : {match.get_standby_machine(1), match.get_witness_machine(0),
+                              match.get_witness_machine(1)}) {
+        match.machines[inner].unreachable_machines.insert(outer);
+        match.machines[outer].unreachable_machines.insert(inner);
+      }
+    }
+  }
+
+  void expect_no_release_after_abort() {
+    ASSERT_TRUE(match.run_until([&] { return match.config.is_final(); }, 12s));
+    const std::size_t released_count = match.released.size();
+    match.run_for(5s);
+    EXPECT_EQ(match.released.size(), released_count);
+  }
+
+  RunningMatch match;
+};
+
+TEST_F(MinorityTest, StopsBeforeTheMajorityAborts) {
+  match.run_for(7500ms);
+  EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
+  expect_no_release_after_abort();
+}
+
+TEST_F(MinorityTest, StopsBeforeTheMajorityAbortsOnRequest) {
+  match.run_for(1s);
+  match.find_host(match.config.standbys.at(1).id)
+      ->replica.abort_match(AbortCause::kRequested, "", match.now);
+  expect_no_release_after_abort();
+}
+
+TEST_F(MinorityTest, ResumesIfThePartitionEndsBeforeTheAbort) {
+  match.run_for(9s);
+  for (TestMachine& machine : match.machines) {
+    machine.unreachable_machines.clear();
+  }
+  match.run_for(2s);
+  EXPECT_TRUE(match.wait_until_steady());
+  EXPECT_LT(match.now - match.release_time, kUnnoticeableGap);
 }
 
 TEST(WitnessTest, FailedOrDrainingWitnessIsReplacedWithoutAGap) {
@@ -197,12 +258,16 @@ TEST(WitnessTest, MatchSurvivesTheLossOfAnyOfThreeZones) {
 }
 
 TEST(WitnessTest, DesiredVoterCountFollowsTheLayout) {
-  EXPECT_EQ(get_desired_voter_count(0, {{"a", 9}}), 1);
-  EXPECT_EQ(get_desired_voter_count(2, {{"a", 2}}), 2);
-  EXPECT_EQ(get_desired_voter_count(2, {{"a", 4}}), 3);
-  EXPECT_EQ(get_desired_voter_count(2, {{"a", 4}, {"b", 1}}), 5);
-  EXPECT_EQ(get_desired_voter_count(2, {{"a", 4}, {"b", 1}, {"c", 1}}), 3);
-  EXPECT_EQ(get_desired_voter_count(1, {{"a", 2}, {"b", 2}, {"c", 1}}), 5);
+  const auto count_voters = [](int standby_count, const ZoneSizes& sizes, int tolerance = 1) {
+    return compute_layout_tolerance({sizes, sizes}, standby_count, tolerance).voter_count;
+  };
+  EXPECT_EQ(count_voters(0, {{"a", 9}}), 1);
+  EXPECT_EQ(count_voters(2, {{"a", 2}}), 2);
+  EXPECT_EQ(count_voters(2, {{"a", 4}}), 3);
+  EXPECT_EQ(count_voters(2, {{"a", 4}, {"b", 1}}), 5);
+  EXPECT_EQ(count_voters(2, {{"a", 4}, {"b", 1}, {"c", 1}}), 3);
+  EXPECT_EQ(count_voters(2, {{"a", 4}, {"b", 1}, {"c", 1}}, /*tolerance=*/2), 5);
+  EXPECT_EQ(count_voters(1, {{"a", 2}, {"b", 2}, {"c", 1}}), 5);
 }
 
 TEST(MatchRecordTest, RecordWithAnyEndReasonKeepsEveryField) {

@@ -60,6 +60,35 @@ TEST_F(FailureToleranceTest, ExcludedStandbyWithALongerLogIsNotListed) {
   EXPECT_FALSE(match.config.has_member(excluded_id));
 }
 
+TEST_F(FailureToleranceTest, StandbyThatOnlySendsDoesNotBlockTheTakeover) {
+  match.kill_machine(0);
+  match.machines[first_standby].can_receive = false;
+  match.run_for(2s);
+  EXPECT_EQ(match.get_primary_machine(), second_standby);
+  EXPECT_LT(match.now - match.release_time, kUnnoticeableGap);
+  EXPECT_LT(match.max_release_gap, 300ms);
+}
+
+TEST(DoubleFailureTest, StandbyThatOnlySendsDoesNotBlockTheAbort) {
+  RunningMatch match;
+  match.machines[match.get_standby_machine(0)].can_receive = false;
+  match.kill_machine(0);
+  match.run_for(11s);
+  EXPECT_EQ(match.config.abort_cause, AbortCause::kReplicasLost);
+}
+
+TEST(DoubleFailureTest, ShortPausesOfTheLastStandbyDoNotPreventTheAbort) {
+  RunningMatch match;
+  const int last_standby = match.get_standby_machine(1);
+  match.kill_machine(match.get_standby_machine(0));
+  match.kill_machine(0);
+  for (int count = 0; count < 13; ++count) {
+    match.run_for(1s);
+    match.pause_machine(last_standby, 120ms);
+  }
+  EXPECT_EQ(match.config.abort_cause, AbortCause::kReplicasLost);
+}
+
 TEST_F(FailureToleranceTest, StandbyThatAnswersLateIsRemoved) {
   for (Duration delay = 5ms; delay <= 400ms; delay += 5ms) {
     match.machines[second_standby].extra_delay = delay;

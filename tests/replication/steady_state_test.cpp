@@ -141,6 +141,7 @@ TEST(StreamingTest, TickAllocatesNothingOnAnyReplica) {
       primary.replica.append_frame(frame, {.has_events = true}, frame, match.now);
       for (Host* const standby : {&match.get_standby(0), &match.get_standby(1)}) {
         deliver_message(primary, *standby);
+        deliver_message(*standby, primary);
         standby->replica.set_simulated_tick(primary.replica.get_last_tick(), match.now);
         standby->replica.set_durable_tick(primary.replica.get_last_tick(), match.now);
         deliver_message(*standby, primary);

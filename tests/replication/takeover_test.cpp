@@ -318,14 +318,16 @@ TEST(AbortTest, StandbyThatWasIsolatedDuringAQuorumOutageDoesNotAbortAHealthyMat
   match.can_vote = false;
   match.machines[machine].unreachable_machines = {0, match.get_standby_machine(1)};
   match.machines[0].unreachable_machines = {machine};
-  match.run_for(15s);
+  match.run_for(7500ms);
+  EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
+  match.run_for(7500ms);  // Play stops by rule L8, because a partition would look the same.
   match.machines[0].can_reach_voters = false;
   match.can_vote = true;
   match.run_for(1s);
   match.machines[0].can_reach_voters = true;
   match.run_for(1s);
   EXPECT_TRUE(match.is_steady()) << match.describe_state();
-  EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
+  EXPECT_LT(match.now - match.release_time, kUnnoticeableGap);
 }
 
 }  // namespace

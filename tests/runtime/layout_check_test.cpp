@@ -31,6 +31,11 @@ TEST(LayoutCheckTest, NamesTheFailuresThatAQuorumSurvives) {
   EXPECT_THAT(describe_layout("aaabbbw"), is_finding(Severity::kOk, "or of one zone"));
 }
 
+TEST(LayoutCheckTest, PromisesNoFailureThatLeavesOneMachineForReplicas) {
+  EXPECT_THAT(describe_layout("aaabw"), is_finding(Severity::kWarning, "a zone can stop it"));
+  EXPECT_THAT(describe_layout("abcww"), is_finding(Severity::kWarning, "1 may be witness_only"));
+}
+
 TEST(LayoutCheckTest, WitnessesDoNotCountAsHostsOfABuild) {
   EXPECT_THAT(describe_layout("abwww"), is_finding(Severity::kWarning, "runs on 2 machines"));
 }

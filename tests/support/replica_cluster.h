@@ -138,7 +138,7 @@ class ReplicaCluster {
     void find_witness(const WitnessRequest& request, WitnessCallback callback) override {
       cluster.find_witness(*this, request, std::move(callback));
     }
-    ZoneSizes get_zone_sizes() override { return cluster.zone_sizes; }
+    ClusterLayout get_cluster_layout() override { return {cluster.zone_sizes, cluster.zone_sizes}; }
     void register_match(const MatchRecord& record, RegistrationCallback callback) override {
       cluster.register_match(endpoint.id, record, callback);
     }

@@ -7,6 +7,7 @@
 #include "node/services/worker_stopped.h"
 #include "node/voting/match_locator.h"
 #include "node/voting/outcome_recovery.h"
+#include "node/voting/required_votes.h"
 
 namespace tickwire {
 
@@ -62,8 +63,13 @@ class ControlPlane::Implementation final : private PeerReceiver {
     return is_draining_ && context.nodes->has_incompatible_node(context.game.build);
   }
 
+  [[nodiscard]] std::size_t count_required_votes() const {
+    return has_started_stopping_ ? required_votes.count_matches() : 0;
+  }
+
   [[nodiscard]] bool is_empty() const {
-    return stopped_worker_count_ == context.options.worker_count && outbox.is_drained();
+    return stopped_worker_count_ == context.options.worker_count && outbox.is_drained() &&
+           required_votes.count_matches() == 0;
   }
 
   [[nodiscard]] ControlPlaneStats get_stats() const {
@@ -73,6 +79,7 @@ class ControlPlane::Implementation final : private PeerReceiver {
                           .last_upload_time = outbox.get_last_upload_time(),
                           .unacknowledged_result_count = outbox.get_unacknowledged_count(),
                           .has_unreadable_data = outbox.has_unreadable_data(),
+                          .required_vote_count = count_required_votes(),
                           .is_empty = is_empty(),
                           .is_upgrading = is_upgrading()});
   }
@@ -88,6 +95,7 @@ class ControlPlane::Implementation final : private PeerReceiver {
   VoterRegistry voters{context};
   MatchLocator locator{context, voters};
   OutcomeRecovery recovery{context, voters, locator};
+  RequiredVotes required_votes{context, voters};
   Outbox outbox{context, voters};
   RequestRouter router{context, locator};
   BroadcastService broadcasts{context, locator};
@@ -98,6 +106,9 @@ class ControlPlane::Implementation final : private PeerReceiver {
   static constexpr Duration kStopCheckInterval = 50ms;
 
   void stop_when_empty() {
+    if (stopped_worker_count_ == context.options.worker_count) {
+      required_votes.refresh_matches();
+    }
     const bool can_stop = refuses_requests(context.get_now());
     if (can_stop) {
       router.finish_waits();

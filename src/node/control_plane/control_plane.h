@@ -22,6 +22,8 @@ struct ControlPlaneStats {
   // During a drain: the results that a restore of the store would need from this disk.
   std::size_t unacknowledged_result_count = 0;
   bool has_unreadable_data = false;
+  // During a drain or cordon: the matches whose outcome depends on this node's disk.
+  std::size_t required_vote_count = 0;
   bool is_empty = false;  // A drain or cordon waits for nothing but requests.
   // The node is draining, and the cluster has nodes of another build or protocol version.
   bool is_upgrading = false;
@@ -71,7 +73,8 @@ class ControlPlane {
   // True while the node knows its peers and has their keys, until a drain or cordon.
   [[nodiscard]] bool is_ready() const;
   // True once a drain or cordon is complete: all workers have stopped, the store has the data of
-  // every outbox file, and no request is in progress. The node may then exit.
+  // every outbox file, no outcome depends on this disk, and no request is in progress. The node may
+  // then exit.
   [[nodiscard]] bool is_stopped() const;
   [[nodiscard]] ControlPlaneStats get_stats() const;
 

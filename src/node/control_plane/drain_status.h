@@ -20,6 +20,12 @@ inline Status check_uploads(const ControlPlaneStats& stats) {
     return {StatusCode::kUnavailable,
             "the store may lack the data of unreadable files; keep this node's disk"};
   }
+  if (stats.required_vote_count > 0) {
+    return make_error(StatusCode::kUnavailable,
+                      "the outcome of {} matches may need this node's vote; keep this node's disk, "
+                      "and start the node again, or acknowledge the unresolved matches",
+                      stats.required_vote_count);
+  }
   if (stats.pending_upload_count == 0 && stats.unacknowledged_result_count > 0) {
     return make_error(StatusCode::kUnavailable,
                       "{} unacknowledged results are on no other active node; keep this node's "

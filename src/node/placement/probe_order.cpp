@@ -85,10 +85,11 @@ std::vector<ProbeTarget> order_probe_targets(const NodeList& nodes,
     if (!is_allowed(*node, constraints)) {
       continue;
     }
-    // A machine that has failed may be idle by now, which its answer to the probe shows.
+    // A machine that has failed may be idle by now, or the only one of its zone. Its answer to the
+    // probe shows that it is back, and a learner that is optional must prove itself anyway.
     ProbeTarget target{
         .has_machine_failed =
-            !constraints.max_load && constraints.failed_machines.contains(node->get_machine()),
+            !constraints.is_optional() && constraints.failed_machines.contains(node->get_machine()),
         .zone_overlap = constraints.get_zone_overlap(node->control_plane.zone,
                                                      constraints.retained_workers.size())};
     const bool is_better_zone =

@@ -26,7 +26,7 @@ class WorkerReplicaHost : public ReplicaHost {
   void send_message(const ReplicaEndpoint& destination, ByteSpan message) override;
   void find_standby(const StandbyRequest& request, StandbyCallback callback) override;
   void find_witness(const WitnessRequest& request, WitnessCallback callback) override;
-  ZoneSizes get_zone_sizes() override { return services_.witness_placer.get_zone_sizes(); }
+  ClusterLayout get_cluster_layout() override { return worker_.nodes->get_layout(spec_.build); }
   void register_match(const MatchRecord& record, RegistrationCallback callback) override;
   EntropySource& get_entropy() override { return worker_.io.get_entropy(); }
   StandbyRank get_takeover_rank() override { return services_.get_takeover_rank(); }

@@ -10,12 +10,14 @@
 #include "node/services/node_list.h"
 #include "node/services/scatter_gather.h"
 #include "node/services/spec_hash.h"
+#include "replication/consensus/voter_placement.h"
 
 namespace tickwire {
 namespace {
 
 // A load that gets its process killed would end every node in turn. One loss can be a node's fault.
 constexpr std::size_t kMaxSilentCreatorCount = 2;
+constexpr Duration kLayoutReadTimeout = 500ms;
 
 bool is_build_registered(const StoredNodes& stored, const std::string& build) {
   return std::ranges::any_of(stored.nodes, [&](const StoredNode& node) {
@@ -23,6 +25,25 @@ bool is_build_registered(const StoredNodes& stored, const std::string& build) {
     return node.state != RegistrationState::kDeregistered && record.is_ok() &&
            record->can_host_build(build);
   });
+}
+
+bool supports_failure_tolerance(const ClusterLayout& layout, const MatchSpec& spec) {
+  return compute_layout_tolerance(layout, spec.standby_count, spec.failure_tolerance)
+             .machine_count == spec.failure_tolerance;
+}
+
+// Includes the nodes that have failed, drained or run another build, because they may return.
+ClusterLayout get_registered_layout(const StoredNodes& stored) {
+  NodeList::Nodes nodes;
+  for (const StoredNode& node : stored.nodes) {
+    if (Result<NodeRecord> record = decode_node_record(node.record); record.is_ok()) {
+      record->state = MembershipState::kActive;
+      record->build.clear();
+      record->versions = get_own_protocol_versions();
+      nodes.push_back(std::make_shared<const NodeRecord>(*std::move(record)));
+    }
+  }
+  return NodeList(std::move(nodes)).get_layout("");
 }
 
 class Creation : public std::enable_shared_from_this<Creation> {
@@ -148,11 +169,27 @@ class Creation : public std::enable_shared_from_this<Creation> {
     const Result<MatchSpec> spec = complete_spec();
     if (!spec.is_ok()) {
       operation_->send_response({spec.get_status()});
+    } else if (spec->failure_tolerance > 1 && spec->standby_count > 0 && !has_checked_layout_ &&
+               !supports_failure_tolerance(context_.nodes->get_layout(build_), *spec)) {
+      context_.store.submit(StoreListNodes{}, bind_method(&Creation::check_layout, *spec),
+                            kLayoutReadTimeout);
     } else if (!operation_->is_complete()) {
       placer_.place_primary({*spec, hash_spec(spec_), excluded_machines_,
                              bind_method(&Creation::handle_load_progress), preferred_node_},
                             bind_method(&Creation::handle_placement, spec->match_id));
     }
+  }
+
+  // Without the store, the cluster may only be incomplete for now, and the match starts degraded.
+  void check_layout(const MatchSpec& spec, const Result<StoredNodes>& nodes) {
+    has_checked_layout_ = true;
+    if (!nodes.is_ok() || supports_failure_tolerance(get_registered_layout(*nodes), spec)) {
+      place_primary();
+      return;
+    }
+    operation_->send_response(
+        {Status(StatusCode::kFailedPrecondition,
+                "failure_tolerance (2) needs 5 machines, of which at most 1 is witness_only")});
   }
 
   bool handle_load_progress() {
@@ -227,6 +264,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
       silent_creators_;  // They gave no outcome, and have not answered since.
   std::vector<std::string> excluded_machines_;
   bool has_waited_for_store_ = false;
+  bool has_checked_layout_ = false;
 };
 
 }  // namespace

@@ -27,11 +27,12 @@ NodeList::DomainCounts count_domains(const NodeList::Nodes& nodes, const auto& i
   return {worker_count, machines.size(), zones.size()};
 }
 
-std::map<std::string, int> count_machines_by_zone(const NodeList::Nodes& nodes) {
-  std::map<std::string, int> sizes;
+ZoneSizes count_machines_by_zone(const NodeList::Nodes& nodes, const auto& is_counted) {
+  ZoneSizes sizes;
   std::unordered_set<std::string_view> machines;
   for (const auto& node : nodes) {
-    if (node->state != MembershipState::kDraining && machines.insert(node->get_machine()).second) {
+    if (node->state != MembershipState::kDraining && is_counted(*node) &&
+        machines.insert(node->get_machine()).second) {
       ++sizes[node->get_zone()];
     }
   }
@@ -88,12 +89,15 @@ NodeList::NodeList(Nodes nodes) : nodes_(std::move(nodes)) {
   if (!std::ranges::is_sorted(nodes_, {}, get_node_name)) {
     std::ranges::sort(nodes_, {}, get_node_name);
   }
-  zone_sizes_ = count_machines_by_zone(nodes_);
+  zone_sizes_ = count_machines_by_zone(nodes_, [](const NodeRecord&) { return true; });
   voter_counts_ = count_domains(nodes_, [](const NodeRecord&) { return true; });
   for (const auto& node : nodes_) {
     if (!node->is_witness_only && !build_counts_.contains(node->build)) {
-      build_counts_[node->build] = count_domains(
-          nodes_, [&](const NodeRecord& other) { return other.can_host_build(node->build); });
+      const auto can_host = [&](const NodeRecord& other) {
+        return other.can_host_build(node->build);
+      };
+      build_counts_[node->build] = count_domains(nodes_, can_host);
+      build_zone_sizes_[node->build] = count_machines_by_zone(nodes_, can_host);
     }
   }
 }
@@ -102,6 +106,7 @@ NodeList::NodeList(Nodes nodes, const NodeList& previous)
     : nodes_(std::move(nodes)),
       voter_counts_(previous.voter_counts_),
       zone_sizes_(previous.zone_sizes_),
+      build_zone_sizes_(previous.build_zone_sizes_),
       build_counts_(previous.build_counts_) {}
 
 const NodeRecord* NodeList::find_node(std::string_view name) const {
@@ -124,6 +129,11 @@ std::vector<const NodeRecord*> NodeList::shuffle_nodes(std::uint64_t seed) const
 NodeList::DomainCounts NodeList::get_build_counts(std::string_view build) const {
   const auto entry = build_counts_.find(build);
   return entry != build_counts_.end() ? entry->second : DomainCounts{};
+}
+
+ClusterLayout NodeList::get_layout(std::string_view build) const {
+  const auto entry = build_zone_sizes_.find(build);
+  return {zone_sizes_, entry != build_zone_sizes_.end() ? entry->second : ZoneSizes()};
 }
 
 bool NodeList::has_incompatible_node(std::string_view build) const {

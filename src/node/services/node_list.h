@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/endpoints.h"
+#include "replication/cluster_layout.h"
 #include "tickwire/status.h"
 
 namespace tickwire {
@@ -102,8 +103,8 @@ class NodeList {
 
   // Over the active nodes of all builds, including those that are witnesses only.
   [[nodiscard]] const DomainCounts& get_voter_counts() const { return voter_counts_; }
-  // By zone, the number of machines that have a node which is not draining.
-  [[nodiscard]] const std::map<std::string, int>& get_zone_sizes() const { return zone_sizes_; }
+  // Over the nodes that are not draining.
+  [[nodiscard]] ClusterLayout get_layout(std::string_view build) const;
   // Over the active nodes that can host `build`.
   [[nodiscard]] DomainCounts get_build_counts(std::string_view build) const;
   // True if a node hosts matches, but cannot host those of this program with `build`.
@@ -114,7 +115,8 @@ class NodeList {
  private:
   Nodes nodes_;
   DomainCounts voter_counts_;
-  std::map<std::string, int> zone_sizes_;
+  ZoneSizes zone_sizes_;
+  std::map<std::string, ZoneSizes, std::less<>> build_zone_sizes_;
   std::map<std::string, DomainCounts, std::less<>> build_counts_;
 };
 

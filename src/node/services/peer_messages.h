@@ -44,6 +44,7 @@ enum class RpcMethod : std::uint8_t {
   kFindVoter = 83,
   kFindMatch = 84,
   kConfirmStall = 85,
+  kStoreOutcome = 86,
   kCompareSpec = 100,
   kOfferHistory = 110,
   kReadArchivedHistory = 111,

@@ -169,22 +169,39 @@ void OutcomeRecovery::collect_reports(const QuorumProbe& probe,
         if (newest.supersedes(probe.record)) {
           recover_match(newest, callback);
         } else if (has_all_reports) {
-          abort_match(probe.record, callback);
+          abort_match(probe, callback);
         } else {
           callback(probe);
         }
       });
 }
 
-void OutcomeRecovery::abort_match(const PublishedRecord& record,
+// Rule O3. It waits for every voter's disk, so that any one of their nodes knows the outcome later.
+void OutcomeRecovery::abort_match(const QuorumProbe& probe,
                                   const Callback<const QuorumProbe&>& callback) {
-  const PublishedRecord aborted = make_aborted_record(record, context_.io.get_wall_time());
-  const FindMatchResponse local =
-      registry_.find_match({record.match_id, record.config.incarnation});
-  if (!local || !local->is_final()) {
-    report_event(NodeEventKind::kMatchAborted, aborted, aborted.config.end_reason);
-  }
-  recover_match(aborted, callback);
+  const PublishedRecord aborted = make_aborted_record(probe.record, context_.io.get_wall_time());
+  scatter_gather<Report>(
+      probe.voters,
+      [&](const ProbedVoter& voter, const auto& respond) {
+        context_.rpc.call(
+            voter.endpoint.worker,
+            StoreOutcomeRequest{voter.endpoint.id, {aborted.config, aborted.revision}},
+            {kReportTimeout}, respond);
+      },
+      [this, probe, aborted, callback](const GatheredReplies<Report>& reports) {
+        const auto stored = std::ranges::find_if(reports, [](const std::optional<Report>& report) {
+          return report->is_ok() && **report && (**report)->is_final();
+        });
+        if (stored == reports.end()) {
+          callback(probe);
+          return;
+        }
+        const PublishedRecord& outcome = ****stored;
+        if (outcome == aborted) {  // Otherwise another recovery was first.
+          report_event(NodeEventKind::kMatchAborted, aborted, aborted.config.end_reason);
+        }
+        recover_match(outcome, callback);
+      });
 }
 
 // The store has not heard of the match, and this node reaches no quorum. Other machines, in other

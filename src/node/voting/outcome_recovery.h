@@ -27,7 +27,7 @@ class OutcomeRecovery {
   void recover_match(const PublishedRecord& record, const Callback<const QuorumProbe&>& callback);
   void search_later_record(const QuorumProbe& probe, const Callback<const QuorumProbe&>& callback);
   void collect_reports(const QuorumProbe& probe, const Callback<const QuorumProbe&>& callback);
-  void abort_match(const PublishedRecord& record, const Callback<const QuorumProbe&>& callback);
+  void abort_match(const QuorumProbe& probe, const Callback<const QuorumProbe&>& callback);
   void confirm_stall(const PublishedRecord& record);
   void report_activity(const PublishedRecord& record, MatchActivity activity);
   void report_event(NodeEventKind kind, const PublishedRecord& record, std::string detail);

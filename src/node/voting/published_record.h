@@ -4,7 +4,7 @@
 
 namespace tickwire {
 
-// A decided record that may be published. An `ended` one is on the disk of some voter.
+// A decided record that may be published. A final one is on the disk of some voter.
 struct PublishedRecord {
   std::string match_id;
   Revision revision = 0;  // 0 if no record is known.

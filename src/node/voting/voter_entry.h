@@ -7,7 +7,7 @@
 namespace tickwire {
 
 struct VoterEntry {
-  PublishedRecord record;  // An `ended` one may be published once the entry is durable.
+  PublishedRecord record;  // A final one may be published once the entry is durable.
   ListedRevisions listed_revisions{};
   bool is_stopped = false;  // Rule O5: `record` may have been reported, and must never change.
 };

@@ -77,6 +77,11 @@ void VoterRegistry::update_match(const VoterUpdate& update) {
       (is_newer || match.record.supersedes(update.record))) {
     context_.messages.send_to_worker(0, AdoptRecord{{match.record.config, match.record.revision}});
   }
+  if (update.may_supply_link) {
+    match.link_suppliers.insert(update.voter_id);
+  } else {
+    match.link_suppliers.erase(update.voter_id);
+  }
   if (update.sees_progress) {
     match.voters_with_progress.insert(update.voter_id);
   } else {

@@ -18,6 +18,7 @@ struct LocalMatch {
   PublishedRecord record;  // The newest. Its revision is at least 1.
   bool is_live = false;    // Any voter reports this, because the primary may lack the store.
   std::set<VoterId> voters_with_progress{};  // See VoterUpdate::sees_progress.
+  std::set<VoterId> link_suppliers{};        // See Voter::may_supply_link.
   bool has_restored_voter = false;
 };
 

@@ -37,6 +37,13 @@ VoterTable::VoterTable(WorkerContext& context) : context_(context) {
   context_.rpc.serve<ReportVoterRequest>([this](const auto& request, const auto& respond) {
     report_voter(request.voter_id, respond);
   });
+  context_.rpc.serve<StoreOutcomeRequest>([this](const auto& request, const auto& respond) {
+    if (entries_.contains(request.voter_id) &&
+        request.record.config.abort_cause == AbortCause::kQuorumLost) {
+      adopt_record(request.voter_id, request.record);
+    }
+    report_voter(request.voter_id, respond);
+  });
   context_.messages.subscribe<ReleaseVoters>(
       [this](const ReleaseVoters& release) { release_voters(release.incarnation); });
   context_.messages.subscribe<AdoptRecord>([this](const AdoptRecord& message) {
@@ -90,8 +97,8 @@ void VoterTable::recover_entries() {
       VotersLoaded{to_peer(context_.options.endpoint), earlier_id_ranges_});
 }
 
-// The earlier run may not have synced what this one has read. So the entry is written again, and an
-// `ended` record is published only once that write is durable.
+// The earlier run may not have synced what this one has read. So the entry is written again, and a
+// final record is published only once that write is durable.
 void VoterTable::restore_entry(VoterId id, const VoterEntry& stored) {
   const PublishedRecord& record = stored.record;
   Entry& entry = add_entry(record.match_id, record.config.incarnation, id);
@@ -103,7 +110,7 @@ void VoterTable::restore_entry(VoterId id, const VoterEntry& stored) {
                                           context_.get_now());
     entry.voter->restore({record.config, record.revision}, stored.listed_revisions);
   }
-  if (record.config.phase != MatchPhase::kEnded) {
+  if (!record.is_final()) {
     publish_entry(id, entry, &record);
   }
 }
@@ -215,7 +222,8 @@ void VoterTable::handle_journal_progress() {
 
 void VoterTable::publish_entry(VoterId id, Entry& entry,
                                const PublishedRecord* publishable_record) {
-  const auto previous_state = std::pair(entry.published.revision, entry.sees_progress);
+  const auto previous_state =
+      std::tuple(entry.published.revision, entry.sees_progress, entry.may_supply_link);
   const Voter* const voter = entry.voter.get();
   if (voter != nullptr && voter->get_record().revision > entry.published.revision &&
       voter->is_publishable()) {
@@ -230,7 +238,9 @@ void VoterTable::publish_entry(VoterId id, Entry& entry,
   }
   entry.sees_progress = voter != nullptr && voter->is_listed() && voter->can_vote() &&
                         voter->get_status(context_.get_now()).release_age < kProgressTimeout;
-  if (previous_state != std::pair(entry.published.revision, entry.sees_progress)) {
+  entry.may_supply_link = voter != nullptr && voter->may_supply_link();
+  if (previous_state !=
+      std::tuple(entry.published.revision, entry.sees_progress, entry.may_supply_link)) {
     send_update(id, entry, /*is_deleted=*/false);
   }
 }
@@ -239,7 +249,7 @@ void VoterTable::send_update(VoterId id, const Entry& entry, bool is_deleted) {
   if (!entry.is_released) {
     context_.messages.send_to_control_plane(
         VoterUpdate{id, to_peer(context_.options.endpoint), entry.published, entry.sees_progress,
-                    is_deleted, entry.voter && entry.voter->is_restored()});
+                    is_deleted, entry.voter && entry.voter->is_restored(), entry.may_supply_link});
   }
 }
 
@@ -312,7 +322,7 @@ bool VoterTable::is_needed(const Entry& entry) const {
   if (entry.voter.use_count() != 1) {
     return entry.voter != nullptr;  // Its replica holds the other reference.
   }
-  if (entry.voter->is_restored() && (is_draining_ || entry.published.is_final())) {
+  if (entry.voter->is_restored() && entry.published.is_final()) {
     return false;
   }
   Duration idle_timeout = kIdleTimeout;
@@ -355,8 +365,12 @@ void VoterTable::sweep_entries() {
   }
 }
 
+// RequiredVotes waits for the restored voters.
 bool VoterTable::is_drained() const {
-  return std::ranges::none_of(entries_, [&](const auto& entry) { return is_needed(entry.second); });
+  return std::ranges::none_of(entries_, [&](const auto& item) {
+    const Entry& entry = item.second;
+    return is_needed(entry) && !entry.voter->is_restored();
+  });
 }
 
 std::size_t VoterTable::count_witnesses() const {

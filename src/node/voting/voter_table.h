@@ -46,7 +46,8 @@ class VoterTable final : private VoterHost {
     PublishedRecord published{};
     std::size_t undurable_write_count = 0;
     std::vector<Callback<ReportVoterRequest::Response>> report_callbacks{};
-    bool sees_progress = false;  // As the control plane knows.
+    bool sees_progress = false;    // As the control plane knows.
+    bool may_supply_link = false;  // The same.
     bool is_released = false;
     TimePoint deletion_time = kNever;
   };

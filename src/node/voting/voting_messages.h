@@ -58,6 +58,16 @@ struct ReportVoterRequest {
   TICKWIRE_FIELDS(voter_id)
 };
 
+// To a worker whose voter has given a report. `record`, the result of outcome recovery, replaces
+// the voter's unless that is final. The response is the one of ReportVoterRequest.
+struct StoreOutcomeRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kStoreOutcome;
+  using Response = ReportVoterRequest::Response;
+  VoterId voter_id = 0;
+  MatchRecord record;
+  TICKWIRE_FIELDS(voter_id, record)
+};
+
 // To a control plane. The response is the worker that has the voter or its journal entry, or
 // that can report for it under rule O7.
 struct FindVoterRequest {
@@ -97,7 +107,8 @@ struct VoterUpdate {
   PublishedRecord record;
   bool sees_progress = false;  // It is listed, and has seen a release within kProgressTimeout.
   bool is_deleted = false;
-  bool is_restored = false;  // See Voter::restore.
+  bool is_restored = false;      // See Voter::restore.
+  bool may_supply_link = false;  // See Voter::may_supply_link.
 };
 
 // From worker 0 to its control plane, after the updates for the voters of earlier runs.

@@ -4,11 +4,15 @@
 
 #include <algorithm>
 
+#include "replication/consensus/voter_monitor.h"
+
 namespace tickwire {
 namespace {
 
 constexpr std::size_t kMaxCandidateCount = 3;
 constexpr Duration kMinCallTimeout = 100ms;
+// The first call to a node may have to repeat its request.
+constexpr Duration kMaxAnswerDelay = 3 * replication::kMaxWitnessRoundTrip;
 // A failed node stays in the list for minutes. After a failed call it is skipped at first, and then
 // tried after the others.
 constexpr Duration kExclusionDuration = 500ms;
@@ -83,19 +87,43 @@ void WitnessPlacer::create_witness(const CreateWitnessRequest& request,
   }
   const WorkerEndpoint worker = candidates.front();
   candidates.erase(candidates.begin());
-  context_.rpc.call(worker, request,
-                    {.timeout = std::max(kMinCallTimeout, context_.options.failure_timeout),
-                     .is_idempotent = false},
-                    [this, request, worker, candidates = std::move(candidates),
-                     callback = std::move(callback)](const Result<VoterId>& id) {
-                      if (id.is_ok() && *id != 0) {
-                        failure_times_.erase(worker.node);
-                        callback(VoterEndpoint{*id, worker});
-                      } else {
-                        failure_times_[worker.node] = context_.get_now();
-                        create_witness(request, candidates, callback);
-                      }
-                    });
+  const TimePoint start_time = context_.get_now();
+  const Duration usual_timeout = std::max(kMinCallTimeout, context_.options.failure_timeout);
+  const auto round_trip = long_round_trips_.find(worker.node);
+  const Duration timeout =
+      round_trip == long_round_trips_.end() ? usual_timeout : 2 * round_trip->second;
+  const auto is_finished = std::make_shared<bool>(false);
+  const auto try_next_candidate = [=, this, candidates = std::move(candidates)] {
+    if (!std::exchange(*is_finished, true)) {
+      failure_times_[worker.node] = context_.get_now();
+      create_witness(request, candidates, callback);
+    }
+  };
+  context_.scheduler.run_after(timeout, try_next_candidate);
+  // The call outlasts `timeout`, so that a distant node is told from a failed one.
+  context_.rpc.call(
+      worker, request, {.timeout = usual_timeout + kMaxAnswerDelay, .is_idempotent = false},
+      [=, this, incarnation = request.record.config.incarnation](const Result<VoterId>& id) {
+        if (!id.is_ok() || *id == 0) {
+          try_next_candidate();
+          return;
+        }
+        failure_times_.erase(worker.node);
+        long_round_trips_.erase(worker.node);
+        if (const Duration elapsed = context_.get_now() - start_time; 2 * elapsed > usual_timeout) {
+          long_round_trips_[worker.node] = elapsed;
+        }
+        std::exchange(*is_finished, true) ? dismiss_witness({*id, worker}, incarnation)
+                                          : callback(VoterEndpoint{*id, worker});
+      });
+}
+
+void WitnessPlacer::dismiss_witness(const VoterEndpoint& witness, Incarnation incarnation) {
+  const Bytes message = encode_voter_message({.incarnation = incarnation,
+                                              .receiver = witness.id,
+                                              .config = std::nullopt,
+                                              .body = RecordNotice{.is_dismissal = true}});
+  context_.sender.send(to_peer(witness.worker), VoterEnvelope{message});
 }
 
 }  // namespace tickwire

@@ -18,15 +18,17 @@ class WitnessPlacer {
 
   void find_witness(const std::string& match_id, const WitnessRequest& request,
                     Callback<const Result<VoterEndpoint>&> callback);
-  [[nodiscard]] const ZoneSizes& get_zone_sizes() const { return context_.nodes->get_zone_sizes(); }
 
  private:
   // Tries `candidates` in order.
   void create_witness(const CreateWitnessRequest& request, std::vector<WorkerEndpoint> candidates,
                       Callback<const Result<VoterEndpoint>&> callback);
+  void dismiss_witness(const VoterEndpoint& witness, Incarnation incarnation);
 
   ServiceContext& context_;
   std::map<std::string, TimePoint> failure_times_;  // By node.
+  // By node, for those whose last answer took longer than half the usual timeout.
+  std::map<std::string, Duration> long_round_trips_;
 };
 
 }  // namespace tickwire

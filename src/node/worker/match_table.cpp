@@ -460,7 +460,9 @@ WorkerStats MatchTable::get_stats() const {
   const GatewayStats& gateway = gateway_.get_stats();
   WorkerStats stats{
       .load = capacity_.get_cost_model().get_measured_load(),
-      .spare_capacity = policy_ == HostingPolicy::kAll ? capacity_.get_plan().spare_capacity : 0,
+      .spare_capacity = policy_ == HostingPolicy::kAll && !context_.options.is_witness_only
+                            ? capacity_.get_plan().spare_capacity
+                            : 0,
       .snapshot_rate_limit = capacity_.get_plan().load_rate_limit,
       .cpu_slot_count = capacity_.count_cpu_slots(),
       .peer_latency = capacity_.get_prober().get_mean_latency(),

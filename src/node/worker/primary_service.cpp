@@ -202,6 +202,11 @@ class RequestServer {
       respond({Outcome::kAnswered, *std::move(repeat)});
     } else if (!match.is_active() || (runner != nullptr && state.is_over()) ||
                (match.is_primary() && state.get_abort())) {
+      // The replica follows this only if rule O2 has blocked the end for long.
+      if (std::holds_alternative<AbortMatchRequest>(request) && runner != nullptr &&
+          !state.get_abort() && replica.get_saved_tick() == replica.get_last_tick()) {
+        match.abort_match("the backend aborted the match");
+      }
       respond(make_unanswered_response(&match, Outcome::kFinishing));
     } else if (const auto* const token = std::get_if<IssueTokenRequest>(&request)) {
       serve_token(*token, match, respond);

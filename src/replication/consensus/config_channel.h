@@ -7,7 +7,7 @@
 namespace tickwire::replication {
 
 // The replica's revision can be behind its voter's: while it has no initial checkpoint, and while
-// an `ended` record is not publishable.
+// a final record is not publishable.
 class ConfigChannel {
  public:
   // Both references must outlive the channel.

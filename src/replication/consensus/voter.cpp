@@ -123,9 +123,8 @@ void Voter::store_if_newer(const MatchConfig& config, Revision revision, TimePoi
       record_.config.is_final() || is_stopped_) {
     return;
   }
-  // Rule O3. Outcome recovery reads only the disks of listed voters, so no other may prove an end.
-  if (config.phase == MatchPhase::kEnded && config.find_voter(id_) == nullptr &&
-      publishable_revision_ < revision) {
+  // Rule O3. Outcome recovery reads only the disks of listed voters, so no other may prove one.
+  if (config.is_final() && config.find_voter(id_) == nullptr && publishable_revision_ < revision) {
     return;
   }
   if (is_listed() || dismissal_time_ == kNever) {
@@ -202,14 +201,16 @@ VoterStatus Voter::get_status(TimePoint now) const {
 }
 
 bool Voter::is_publishable() const {
-  return record_.config.phase != MatchPhase::kEnded || publishable_revision_ >= record_.revision;
+  return !record_.config.is_final() || publishable_revision_ >= record_.revision;
+}
+
+bool Voter::may_supply_link() const {
+  return !is_listed() && listed_revisions_.last > 0 && confirmed_link_ <= listed_revisions_.last &&
+         !record_.config.is_final();
 }
 
 bool Voter::is_dismissed(TimePoint now) const {
-  const bool may_supply_link = listed_revisions_.last > 0 &&
-                               confirmed_link_ <= listed_revisions_.last &&
-                               !record_.config.is_final();
-  return !is_listed() && now >= dismissal_time_ && !may_supply_link;
+  return !is_listed() && now >= dismissal_time_ && !may_supply_link();
 }
 
 void Voter::notify_listener(const VoterMessage* message, TimePoint now) {

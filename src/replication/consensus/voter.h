@@ -114,13 +114,16 @@ class Voter {
   [[nodiscard]] VoterStatus get_status(TimePoint now) const;
   // When the voter last had a request from another voter, or else when it was constructed.
   [[nodiscard]] TimePoint get_request_time() const { return request_time_; }
-  // False while the record is in phase kEnded, and no listed voter is known to have fsynced it. It
+  // False while the record is final, and no listed voter is known to have fsynced it. It
   // must not reach a client, the backend, an archive file or the store until then.
   [[nodiscard]] bool is_publishable() const;
   [[nodiscard]] bool is_listed() const { return record_.config.find_voter(id_) != nullptr; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
   [[nodiscard]] bool is_restored() const { return is_restored_; }
   [[nodiscard]] bool can_vote() const { return !is_stopped_ && !is_restored_; }
+  // True if the voter has been removed, and no listed voter has confirmed that its last revision is
+  // linked.
+  [[nodiscard]] bool may_supply_link() const;
   // True if the owner should destroy the voter once its Replica, if any, is destroyed: it is not
   // listed, has been dismissed or has waited 10 s for that, and no link depends on it. The owner
   // decides when to release a listed voter.

@@ -68,6 +68,7 @@ void VoterMonitor::handle_status(Peer& peer, const VoterStatus& status, Revision
   }
   const TimePoint query_time{Duration(status.sequence)};
   peer.unanswered_since.reset();
+  peer.round_trip = std::min(now - query_time, kMaxWitnessRoundTrip);
   if (revision == voter_.get_record().revision && query_time >= peer.query_time) {
     peer.status = status;
     peer.query_time = query_time;
@@ -156,7 +157,8 @@ void VoterMonitor::send_periodic_messages(bool is_releasing, TimePoint now) {
 TimePoint VoterMonitor::get_periodic_query_time(const Peer& peer) const {
   const MatchRecord& record = voter_.get_record();
   if (peer.unanswered_since) {
-    return get_retry_time(*peer.unanswered_since, peer.send_time);
+    return std::max(get_retry_time(*peer.unanswered_since, peer.send_time),
+                    peer.send_time + peer.round_trip.value_or(0s) / 4);
   }
   if (!peer.status) {
     return record_time_;
@@ -164,7 +166,8 @@ TimePoint VoterMonitor::get_periodic_query_time(const Peer& peer) const {
   TimePoint time = kNever;
   if (!record.config.has_member(peer.endpoint.id)) {
     const bool has_all_voters = record.config.count_voters() == kMaxVoterCount;
-    time = peer.send_time + (has_all_voters ? kMonitoringInterval : failure_timeout_ / 4);
+    time = peer.send_time + (has_all_voters ? kMonitoringInterval
+                                            : std::min(failure_timeout_ / 4, kMonitoringInterval));
   }
   if (std::min(peer.status->durable_revision, peer.linked_revision) < record.revision) {
     time = std::min(time, peer.send_time + std::clamp(peer.send_time - record_time_,
@@ -173,10 +176,18 @@ TimePoint VoterMonitor::get_periodic_query_time(const Peer& peer) const {
   return time;
 }
 
-// Rule L5. A removed voter may also be the only one that links its last record to the next.
+// Rule L5. A removed voter may also be the only one that links its last record to the next,
+// and its disk may be destroyed once it is dismissed.
 void VoterMonitor::dismiss_removed_voters(TimePoint now) {
   if (removed_voters_.empty() || std::ranges::any_of(peers_, [&](const Peer& peer) {
         return std::min(peer.known_revision, peer.linked_revision) < voter_.get_record().revision;
+      })) {
+    return;
+  }
+  const Revision revision = voter_.get_record().revision;
+  if (voter_.get_durable_revision() < revision &&
+      std::ranges::none_of(peers_, [&](const Peer& peer) {
+        return peer.status && peer.status->durable_revision >= revision;
       })) {
     return;
   }
@@ -221,7 +232,9 @@ PeerLiveness VoterMonitor::get_liveness(VoterId id, TimePoint now) const {
   if (peer == nullptr || !peer->unanswered_since) {
     return PeerLiveness::kResponsive;
   }
-  return now - *peer->unanswered_since >= kSilenceTimeoutFactor * failure_timeout_ + round_trip_
+  const Duration round_trip =
+      std::max(round_trip_, peer->round_trip.value_or(kMaxWitnessRoundTrip));
+  return now - *peer->unanswered_since >= kSilenceTimeoutFactor * failure_timeout_ + round_trip
              ? PeerLiveness::kSilent
              : PeerLiveness::kOverdue;
 }

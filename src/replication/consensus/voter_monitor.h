@@ -9,6 +9,9 @@
 
 namespace tickwire::replication {
 
+// The longest round trip to a witness that works with any failure timeout.
+inline constexpr Duration kMaxWitnessRoundTrip = 300ms;
+
 class VoterMonitor {
  public:
   // Another voter of the newest record.
@@ -23,6 +26,7 @@ class VoterMonitor {
     // Its last answer at the newest revision, and when that was requested.
     std::optional<VoterStatus> status{};
     TimePoint query_time = TimePoint::min();
+    std::optional<Duration> round_trip{};  // Of its last answer, and at most kMaxWitnessRoundTrip.
   };
 
   // `voter` is the replica's own, and must outlive the monitor.

@@ -1,22 +1,71 @@
 #include "replication/consensus/voter_placement.h"
 
 #include <algorithm>
+#include <limits>
 #include <set>
 #include <utility>
 
 namespace tickwire {
 
-int get_desired_voter_count(int standby_count, const ZoneSizes& zone_sizes) {
-  int machine_count = 0;
-  int usable_count = 0;
-  for (const auto& [zone, size] : zone_sizes) {
-    machine_count += size;
-    usable_count += std::min(size, get_zone_voter_limit(kMaxVoterCount, zone_sizes));
+namespace {
+
+// A primary releases nothing without a standby.
+constexpr int kMinReplicaCount = 2;
+
+int count_machines(const ZoneSizes& sizes, int limit_per_zone = std::numeric_limits<int>::max()) {
+  int count = 0;
+  for (const auto& [zone, size] : sizes) {
+    count += std::min(size, limit_per_zone);
   }
+  return count;
+}
+
+// True if no zone needs a majority of `voter_count` voters, and each leaves enough replicas.
+bool can_spread_voters(const ClusterLayout& layout, int voter_count, int standby_count) {
+  const int zone_limit = voter_count / 2;
+  const int host_count = count_machines(layout.replica_machines);
+  return count_machines(layout.voter_machines, zone_limit) >= voter_count &&
+         count_machines(layout.replica_machines, zone_limit) > standby_count &&
+         std::ranges::all_of(layout.replica_machines, [&](const auto& zone) {
+           return host_count - zone.second >= kMinReplicaCount;
+         });
+}
+
+}  // namespace
+
+LayoutTolerance compute_layout_tolerance(const ClusterLayout& layout, int standby_count,
+                                         int failure_tolerance) {
   if (standby_count == 0) {
-    return 1;
+    return {};
   }
-  return usable_count >= kMaxVoterCount ? kMaxVoterCount : std::clamp(machine_count, 2, 3);
+  const int machine_count = count_machines(layout.voter_machines);
+  // Three voters in three zones survive a zone, where five would give one zone a majority.
+  const bool prefers_three_voters = failure_tolerance == 1 &&
+                                    can_spread_voters(layout, 3, standby_count) &&
+                                    !can_spread_voters(layout, kMaxVoterCount, standby_count);
+  const int voter_count = machine_count >= kMaxVoterCount && !prefers_three_voters
+                              ? kMaxVoterCount
+                              : std::clamp(machine_count, 2, 3);
+  const int spare_host_count = count_machines(layout.replica_machines) - kMinReplicaCount;
+  return {.voter_count = voter_count,
+          .machine_count =
+              std::clamp(spare_host_count, 0, std::min(failure_tolerance, (voter_count - 1) / 2)),
+          .tolerates_zone_loss =
+              voter_count > 2 && can_spread_voters(layout, voter_count, standby_count)};
+}
+
+bool survives_zone_loss(const ReplicaConfiguration& config, int failure_tolerance) {
+  return std::ranges::all_of(count_voters_by_zone(config), [&](const auto& zone) {
+    const auto survives = [&](const VoterEndpoint& voter) {
+      return voter.worker.zone != zone.first;
+    };
+    const std::size_t standby_count = std::ranges::count_if(config.standbys, survives);
+    const bool has_primary = survives(config.primary);
+    // Rule D2: a takeover needs every standby, unless rule D4 applies.
+    return (has_primary || failure_tolerance > 1 || standby_count == config.standbys.size()) &&
+           config.is_quorum(standby_count + (has_primary ? 1 : 0),
+                            std::ranges::count_if(config.witnesses, survives));
+  });
 }
 
 // With fewer than three zones, one of them has a majority in any case.

@@ -5,9 +5,20 @@
 
 namespace tickwire {
 
-// Returns 1 without standbys. Otherwise it is 5 with five machines, unless there are three zones
-// and one of them would have a majority, and else 3, or 2 with fewer than three machines.
-[[nodiscard]] int get_desired_voter_count(int standby_count, const ZoneSizes& zone_sizes);
+// What a cluster lets a match survive that has all its voters.
+struct LayoutTolerance {
+  int voter_count = 1;  // That the match should have.
+  // It plays on if this many machines fail together. At most the match's `failure_tolerance`.
+  int machine_count = 0;
+  bool tolerates_zone_loss = false;  // It plays on without any one zone.
+};
+
+// Placement, `is_degraded`, the admission of a creation and `doctor` all follow this function.
+[[nodiscard]] LayoutTolerance compute_layout_tolerance(const ClusterLayout& layout,
+                                                       int standby_count, int failure_tolerance);
+
+// True if the voters of `config` keep a quorum, and a replica that may lead, without any one zone.
+[[nodiscard]] bool survives_zone_loss(const ReplicaConfiguration& config, int failure_tolerance);
 
 // Returns how many of `voter_count` voters one zone may have.
 [[nodiscard]] int get_zone_voter_limit(int voter_count, const ZoneSizes& zone_sizes);

@@ -2,46 +2,55 @@
 
 #include <fmt/format.h>
 
+#include "replication/consensus/voter_placement.h"
+
 namespace tickwire {
 namespace {
 
 constexpr const char* kCheckName = "cluster_layout";
 
-// Returns "" if the matches of every build can fail over.
-std::string describe_builds_without_failover(const NodeList& nodes) {
-  std::string text;
-  for (const std::string& build : nodes.list_builds()) {
-    if (const std::size_t count = nodes.get_build_counts(build).machine_count; count < 3) {
-      text +=
-          fmt::format(R"(; build "{}" runs on {} machines, and needs 3 to play on after a failure)",
-                      build, count);
-    }
+Finding describe_build_layout(const ClusterLayout& layout) {
+  const LayoutTolerance single = compute_layout_tolerance(layout, kMaxStandbyCount, 1);
+  const LayoutTolerance twofold = compute_layout_tolerance(layout, kMaxStandbyCount, 2);
+  if (single.machine_count == 0) {
+    return {Severity::kWarning, kCheckName,
+            "no machine (one needs 3 machines that are not witness_only)"};
   }
-  return text;
+  std::string text = "one machine";
+  text += single.tolerates_zone_loss ? ", or of one zone" : "";
+  if (twofold.machine_count < 2) {
+    text += " (failure_tolerance = 2 needs 5 machines, of which 1 may be witness_only)";
+  } else {
+    text += "; with failure_tolerance = 2, of two machines";
+    text +=
+        single.tolerates_zone_loss && !twofold.tolerates_zone_loss ? " but not of every zone" : "";
+  }
+  const bool lacks_zone_tolerance = layout.voter_machines.size() > 1 && !single.tolerates_zone_loss;
+  if (lacks_zone_tolerance) {
+    text +=
+        "; the loss of a zone can stop it. Run matches in three zones, or on two machines in each "
+        "of two zones with a witness_only node in a third zone";
+  }
+  return {twofold.machine_count < 2 || lacks_zone_tolerance ? Severity::kWarning : Severity::kOk,
+          kCheckName, text};
 }
 
 }  // namespace
 
 Finding describe_cluster_layout(const NodeList& nodes) {
   const NodeList::DomainCounts& counts = nodes.get_voter_counts();
-  std::string message =
-      fmt::format("{} machines in {} zones: a match keeps its quorum after the loss of ",
-                  counts.machine_count, counts.zone_count);
-  if (counts.machine_count < 3) {
-    return {Severity::kWarning, kCheckName, message + "no machine; use at least 3"};
+  const std::vector<std::string> builds = nodes.list_builds();
+  Finding finding{builds.empty() ? Severity::kWarning : Severity::kOk, kCheckName,
+                  fmt::format("{} machines in {} zones{}", counts.machine_count, counts.zone_count,
+                              builds.empty() ? ". No machine hosts matches" : "")};
+  for (const std::string& build : builds) {
+    const Finding part = describe_build_layout(nodes.get_layout(build));
+    finding.severity = part.severity == Severity::kOk ? finding.severity : part.severity;
+    finding.message += fmt::format(
+        R"(. Build "{}" runs on {} machines, and a match plays on after the loss of {})", build,
+        nodes.get_build_counts(build).machine_count, part.message);
   }
-  message += counts.machine_count < 5
-                 ? "one machine (two need 5 machines, of which 2 may be witness_only)"
-                 : "two machines if it has five voters";
-  if (counts.zone_count == 2) {
-    message += ", but not always of a zone; add a witness_only node in a third zone";
-  } else if (counts.zone_count > 2) {
-    message += ", or of one zone";
-  }
-  const std::string build_warning = describe_builds_without_failover(nodes);
-  const bool is_sufficient =
-      counts.machine_count >= 5 && counts.zone_count != 2 && build_warning.empty();
-  return {is_sufficient ? Severity::kOk : Severity::kWarning, kCheckName, message + build_warning};
+  return finding;
 }
 
 Finding check_cluster_layout(const StoreOptions& store) {

@@ -35,6 +35,7 @@ struct SimulatedClusterOptions {
   // For a cluster of one node.
   bool is_standalone = false;
   Duration game_tick_timeout = WorkerOptions().game_tick_timeout;
+  std::vector<int> zone_indexes{};  // By node. If it is empty, `cluster` assigns the zones.
 };
 
 // Callbacks run from the event queue, never from within a worker, so they may call the cluster.

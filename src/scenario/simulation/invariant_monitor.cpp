@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "match/frame.h"
 #include "node/voting/voter_entry.h"
 
 namespace tickwire {
@@ -18,13 +19,52 @@ void InvariantMonitor::handle_journal_record(int node_index, ByteSpan record) {
   const std::optional<JournalRecord> decoded = decode_record(record);
   const auto* const voter = decoded ? std::get_if<VoterEntryRecord>(&decoded->body) : nullptr;
   if (voter == nullptr) {
+    if (decoded) {
+      check_replica_record(node_index, *decoded);
+    }
     return;
   }
   if (const Result<VoterEntry> entry = decode_voter_entry(voter->entry); entry.is_ok()) {
     const auto& [match_id, revision, config] = entry->record;
     check_record(node_index, match_id, revision, config);
+    if (revision == 0) {
+      return;
+    }
+    IncarnationHistory& history = get_history(match_id, config.incarnation);
+    histories_by_voter_[decoded->replica_id] = &history;
     if (config.phase == MatchPhase::kEnded) {
-      get_history(match_id, config.incarnation).nodes_with_end.insert(node_index);
+      history.nodes_with_end.insert(node_index);
+    }
+  }
+}
+
+// Rule L8: no tick that ran after the publication of an abort is released.
+void InvariantMonitor::check_replica_record(int node_index, const JournalRecord& record) {
+  const auto entry = histories_by_voter_.find(record.replica_id);
+  if (entry == histories_by_voter_.end()) {
+    return;
+  }
+  IncarnationHistory& history = *entry->second;
+  const auto* const frame = std::get_if<FrameRecord>(&record.body);
+  const auto* const saved = std::get_if<SavedTickRecord>(&record.body);
+  if (history.published_phase != MatchPhase::kAborted) {
+    const auto header = frame != nullptr ? peek_frame(frame->frame) : std::nullopt;
+    history.last_tick = std::max(history.last_tick, header ? header->tick : 0);
+  } else if (saved != nullptr && saved->saved_tick > history.last_tick) {
+    add_violation(fmt::format("node-{} has played on after the abort at tick {} was published",
+                              node_index, history.last_tick));
+  }
+}
+
+void InvariantMonitor::handle_synced_record(ByteSpan record) {
+  const std::optional<JournalRecord> decoded = decode_record(record);
+  if (const auto* const voter = decoded ? std::get_if<VoterEntryRecord>(&decoded->body) : nullptr) {
+    if (const Result<VoterEntry> entry = decode_voter_entry(voter->entry);
+        entry.is_ok() && entry->record.revision > 0) {
+      IncarnationHistory& history =
+          get_history(entry->record.match_id, entry->record.config.incarnation);
+      history.has_synced_record = true;
+      history.has_synced_outcome |= entry->record.is_final();
     }
   }
 }
@@ -125,11 +165,16 @@ void InvariantMonitor::check_record(int node_index, const std::string& match_id,
 
 void InvariantMonitor::check_outcome(int node_index, const std::string& match_id,
                                      Incarnation incarnation, MatchPhase phase) {
-  MatchPhase& published_phase = get_history(match_id, incarnation).published_phase;
+  IncarnationHistory& history = get_history(match_id, incarnation);
+  MatchPhase& published_phase = history.published_phase;
   if (phase != MatchPhase::kEnded && phase != MatchPhase::kAborted) {
     return;
   }
   if (published_phase == MatchPhase::kRunning) {
+    if (history.has_synced_record && !history.has_synced_outcome) {  // Rule O3.
+      add_violation(fmt::format("node-{} has published {} as {} before any voter has fsynced that",
+                                node_index, match_id, to_string(phase)));
+    }
     published_phase = phase;
   } else if (published_phase != phase) {
     add_violation(fmt::format("node-{} has changed the outcome of {} from {} to {}", node_index,

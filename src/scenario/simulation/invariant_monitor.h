@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "journal/record.h"
 #include "node/services/control.h"
 #include "store/store.h"
 
@@ -28,6 +29,7 @@ class InvariantMonitor {
   // The node's disk has been wiped, or replaced by an older copy.
   void handle_disk_loss(int node_index);
   void handle_journal_record(int node_index, ByteSpan record);
+  void handle_synced_record(ByteSpan record);
   void handle_store_request(int node_index, const StoreRequest& request);
   // `match_id` is that of the request.
   void handle_control_response(int node_index, const std::string& match_id,
@@ -55,10 +57,14 @@ class InvariantMonitor {
     MatchPhase published_phase = MatchPhase::kRunning;
     std::set<int> nodes_with_end;  // They have written it, and have kept their disks since.
     bool has_lost_end = false;
+    bool has_synced_record = false;  // False for a record that a test has put into the store.
+    bool has_synced_outcome = false;
+    Tick last_tick = 0;  // Of any frame before the outcome was published.
   };
 
   [[nodiscard]] const IncarnationHistory& get_current_history(const std::string& match_id) const;
   IncarnationHistory& get_history(const std::string& match_id, Incarnation incarnation);
+  void check_replica_record(int node_index, const JournalRecord& record);
   void check_report(int node_index, const MatchReport& report);
   void check_record(int node_index, const std::string& match_id, Revision revision,
                     const MatchConfig& config);
@@ -68,6 +74,7 @@ class InvariantMonitor {
 
   std::map<std::pair<std::string, Incarnation>, IncarnationHistory> histories_;
   std::map<std::string, Incarnation> current_incarnations_;
+  std::map<VoterId, IncarnationHistory*> histories_by_voter_;
   RecordObserver record_observer_;
   EndFinder has_store_end_;
   std::vector<std::string> violations_;

@@ -188,6 +188,10 @@ void ScenarioGenerator::draw_failure_tolerance() {
     return;
   }
   scenario_.match.failure_tolerance = 2;
+  // A smaller cluster refuses such matches.
+  ClusterSection& cluster = scenario_.cluster;
+  const int min_machine_count = cluster.witness_node_count > 0 ? 4 : 5;
+  cluster.node_count = std::max(cluster.node_count, min_machine_count * cluster.nodes_per_machine);
   if (random_.draw_bool(0.5)) {
     const auto action = choose<FaultAction>(
         {{kKill, 4}, {kKillWipe, 1}, {kPowerLoss, 1}, {kPause, 2}, {kPartition, 2}});

@@ -115,8 +115,9 @@ void SimulatedJournal::run() {
 }
 
 void SimulatedJournal::start_commit() {
-  for (const Bytes& record : queued_records_) {
+  for (Bytes& record : queued_records_) {
     writer_->append(record);
+    unsynced_records_.push_back(std::move(record));
   }
   queued_records_.clear();
   submitted_counts_ = appended_counts_;
@@ -128,6 +129,12 @@ void SimulatedJournal::start_commit() {
 void SimulatedJournal::finish_commit() {
   commit_end_time_ = kNever;
   const bool is_durable = write_to_disk().is_ok();
+  if (is_durable) {
+    if (sync_observer_) {
+      std::ranges::for_each(unsynced_records_, sync_observer_);
+    }
+    unsynced_records_.clear();
+  }
   const bool is_healthy = writer_->is_healthy();
   if (!is_healthy) {
     commit_start_time_ = queue_.get_time() + kCommitRetryInterval;

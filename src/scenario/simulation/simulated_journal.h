@@ -26,6 +26,10 @@ class SimulatedJournal {
                    const JournalOptions& options = {});
 
   [[nodiscard]] auto get_voter_entries() const { return writer_->get_voter_entries(); }
+  // `observer` is called with each record once it is fsynced, except by `flush` and `interrupt`.
+  void set_sync_observer(std::function<void(ByteSpan)> observer) {
+    sync_observer_ = std::move(observer);
+  }
   void append_record(std::size_t worker_index, ByteSpan record, TimePoint time);
   void request_commit(TimePoint time);
   // Stands in for the archive thread. Each task takes as long as a sync.
@@ -56,7 +60,9 @@ class SimulatedJournal {
   Timer archive_timer_;
   std::deque<std::pair<TimePoint, ArchiveTask>> archive_tasks_;  // With their completion times.
 
+  std::function<void(ByteSpan)> sync_observer_;
   std::vector<Bytes> queued_records_;
+  std::vector<Bytes> unsynced_records_;  // The writer has them.
   // By worker: the records that it has appended, and those that the writer has.
   std::vector<std::uint64_t> appended_counts_;
   std::vector<std::uint64_t> submitted_counts_;

@@ -35,11 +35,13 @@ void copy_journal_prefix(const FileSystem& source, std::uint64_t byte_count, Fil
 
 SimulatedNode::SimulatedNode(SimulationEnvironment& environment, int node_index, MachineClock clock)
     : environment_(environment),
-      endpoint_{
-          .node = make_name(node_index),
-          .machine =
-              fmt::format("machine-{}", environment.options.cluster.get_machine_index(node_index)),
-          .zone = fmt::format("zone-{}", environment.options.cluster.get_zone_index(node_index))},
+      endpoint_{.node = make_name(node_index),
+                .machine = fmt::format("machine-{}",
+                                       environment.options.cluster.get_machine_index(node_index)),
+                .zone = fmt::format("zone-{}",
+                                    environment.options.zone_indexes.empty()
+                                        ? environment.options.cluster.get_zone_index(node_index)
+                                        : environment.options.zone_indexes.at(node_index))},
       disk_(std::make_unique<MemoryFileSystem>(endpoint_.node + "/journal")),
       process_{
           .node_index = node_index,
@@ -256,6 +258,8 @@ void SimulatedNode::start_process() {
         });
       },
       environment_.options.journal);
+  process_.journal->set_sync_observer(
+      std::bind_front(&InvariantMonitor::handle_synced_record, &environment_.monitor));
   std::vector<WorkerEndpoint> endpoints;
   for (int index = 0; index < worker_count; ++index) {
     WorkerOptions options = make_thread_options(index);
