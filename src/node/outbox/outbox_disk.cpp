@@ -114,6 +114,28 @@ std::optional<OutboxContent> read_outbox_content(ArchiveStore& store,
   return content;
 }
 
+std::vector<CopySource> take_covered_sources(const MatchConfig& record, OutboxContent& content) {
+  std::optional<ResultCopy> newest;
+  for (const auto& [file, copy] : content.sources) {
+    if (!copy.is_lost && copy.events == SequenceInterval{1, copy.event_count + 1} &&
+        (!newest || copy.position > newest->position)) {
+      newest = copy;
+    }
+  }
+  if (!newest || record.primary.id == 0 || content.has_io_error || content.has_damaged_file) {
+    return {};
+  }
+  std::vector<CopySource> covered_sources;
+  for (CopySource& source : std::exchange(content.sources, {})) {
+    const ResultCopy& copy = source.copy;
+    const bool is_covered = !copy.is_lost && !copy.is_over && copy.position < newest->position &&
+                            std::max<Tick>(copy.position.tick, 1) <= newest->saved_tick &&
+                            !record.has_member(copy.replica_id);
+    (is_covered ? covered_sources : content.sources).push_back(std::move(source));
+  }
+  return covered_sources;
+}
+
 Result<std::vector<UploadPage>> read_upload_pages(const FileSystem& files, const CopySource& source,
                                                   EventSequence first_event,
                                                   std::size_t byte_count) {

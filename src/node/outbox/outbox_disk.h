@@ -30,6 +30,10 @@ struct OutboxContent {
 std::optional<OutboxContent> read_outbox_content(ArchiveStore& store,
                                                  std::span<const OutboxFile> files,
                                                  std::optional<JournalScan>& scan);
+// Removes and returns the sources that end within the saved ticks of another, which has every event
+// up to its own end. A standby leaves one each time that it is removed. Those of the replicas that
+// `record` lists stay.
+std::vector<CopySource> take_covered_sources(const MatchConfig& record, OutboxContent& content);
 // Returns the events of `source` from `first_event` on, in about `byte_count` bytes.
 Result<std::vector<UploadPage>> read_upload_pages(const FileSystem& files, const CopySource& source,
                                                   EventSequence first_event,

@@ -35,6 +35,32 @@ std::vector<PageList> read_page_lists(const FileSystem& files,
   return lists;
 }
 
+// Removes the files of those `sources` whose ticks the store has as saved, and passes them on.
+void remove_stored_files(ServiceContext& context, const std::vector<CopySource>& sources,
+                         const Callback<std::vector<OutboxFile>>& callback) {
+  const auto remove_files = [sources](const StoredResult& result, ArchiveStore& store) {
+    std::vector<OutboxFile> files;
+    for (const auto& [file, copy] : sources) {
+      // The events of tick 0 are saved with tick 1.
+      if (result.has_copy && result.missing_events.empty() &&
+          result.event_count >= copy.event_count &&
+          std::max<Tick>(copy.position.tick, 1) <= std::min(result.saved_tick, result.last_tick) &&
+          store.get_files().remove_file(file.get_name()).is_ok()) {
+        files.push_back(file);
+      }
+    }
+    return files;
+  };
+  const OutboxFile& file = sources.front().file;
+  context.store.submit(
+      StoreGetMatch{file.match_id, file.incarnation},
+      [&context, remove_files, callback](const Result<MatchLookup>& lookup) {
+        context.archive.submit(
+            std::bind_front(remove_files, lookup.is_ok() ? lookup->result : StoredResult()),
+            callback);
+      });
+}
+
 }  // namespace
 
 void Outbox::queue_transfer(std::function<void()> transfer) {
@@ -65,10 +91,23 @@ void Outbox::read_content(Entry& entry, const std::shared_ptr<std::optional<Jour
         for (const std::string& error : std::exchange(content->errors, {})) {
           report_event(NodeEventKind::kArchiveError, entry.record.match_id, error);
         }
+        const std::vector<CopySource> covered_sources =
+            take_covered_sources(entry.record.config, *content);
         if (entry.version == version) {
           entry.content = std::move(content);
         }
-        finish_step(entry, 0s);
+        if (covered_sources.empty()) {
+          finish_step(entry, 0s);
+          return;
+        }
+        remove_stored_files(context_, covered_sources,
+                            [this, &entry](const std::vector<OutboxFile>& files) {
+                              for (const OutboxFile& file : files) {
+                                file_count_ -= std::erase(entry.files, file);
+                                entry.replicas.erase(file.replica_id);
+                              }
+                              finish_step(entry, 0s);
+                            });
       });
 }
 
