@@ -1,13 +1,11 @@
 #include "store/store_schema.h"
 
 #include "common/error.h"
-#include "store/schema_upgrade.h"
 
 namespace tickwire {
 namespace {
 
-// Schema version 1, from which a new store is upgraded like any other. Times are microseconds since
-// 1970, and 0 means never.
+// Times are microseconds since 1970, and 0 means never.
 constexpr std::array kTables{
     R"(CREATE TABLE tickwire_cluster (
          name TEXT PRIMARY KEY, schema_version BIGINT NOT NULL, is_recovering BIGINT NOT NULL,
@@ -28,7 +26,7 @@ constexpr std::array kTables{
          WHERE acknowledgement_time > 0)",
     R"(CREATE TABLE tickwire_unfinished_matches (
          match_id TEXT {0} NOT NULL, ordinal BIGINT NOT NULL, live_time BIGINT NOT NULL,
-         PRIMARY KEY (match_id, ordinal),
+         free_seat_count BIGINT NOT NULL DEFAULT 0, PRIMARY KEY (match_id, ordinal),
          FOREIGN KEY (match_id, ordinal) REFERENCES tickwire_matches {1}))",
     R"(CREATE TABLE tickwire_unread_results (
          match_id TEXT {0} NOT NULL, ordinal BIGINT NOT NULL, PRIMARY KEY (match_id, ordinal),
@@ -43,6 +41,19 @@ constexpr std::array kTables{
          end_event BIGINT NOT NULL, first_event BIGINT NOT NULL, events BYTEA NOT NULL,
          PRIMARY KEY (match_id, ordinal, upload_index, end_event),
          FOREIGN KEY (match_id, ordinal, upload_index) REFERENCES tickwire_uploads {1}))",
+    // Without a foreign key, which would need a second index.
+    R"(CREATE TABLE tickwire_search_keys (
+         search_key TEXT {0} NOT NULL, match_id TEXT {0} NOT NULL,
+         PRIMARY KEY (search_key, match_id)))",
+    R"(CREATE TABLE tickwire_completions (
+         match_id TEXT {0} NOT NULL, ordinal BIGINT NOT NULL, state BIGINT NOT NULL,
+         feed_index BIGINT NOT NULL, PRIMARY KEY (match_id, ordinal),
+         FOREIGN KEY (match_id, ordinal) REFERENCES tickwire_matches {1}))",
+    "CREATE INDEX tickwire_completion_order ON tickwire_completions (state, feed_index)",
+    R"(CREATE TABLE tickwire_feed_heads (
+         feed_index BIGINT PRIMARY KEY, append_time BIGINT NOT NULL))",
+    "INSERT INTO tickwire_feed_heads VALUES (0, 0)",
+    "CREATE TABLE tickwire_builds (build BYTEA PRIMARY KEY, event_types BYTEA NOT NULL)",
 };
 
 constexpr std::array kPostgresqlStatements{
@@ -63,7 +74,23 @@ constexpr std::array kPostgresqlStatements{
     "ALTER TABLE tickwire_matches SET (autovacuum_vacuum_scale_factor = 0.02)",
     "ALTER TABLE tickwire_nodes SET (fillfactor = 50)",
     "ALTER TABLE tickwire_unfinished_matches SET (fillfactor = 50)",
+    // Scans read past deleted index entries until the next vacuum.
+    R"(ALTER TABLE tickwire_search_keys
+         SET (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 100000))",
+    R"(ALTER TABLE tickwire_completions
+         SET (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 100000))",
 };
+
+// In a statement, {0} makes a column compare bytewise. {1} deletes a row with its parent, so that a
+// later match with the same id inherits nothing.
+void execute_schema_statements(SqlTransaction& transaction, SqlDialect dialect,
+                               std::span<const char* const> statements) {
+  for (const char* const statement : statements) {
+    transaction.execute(fmt::format(fmt::runtime(statement),
+                                    dialect == SqlDialect::kPostgresql ? R"(COLLATE "C")" : "",
+                                    "ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED"));
+  }
+}
 
 }  // namespace
 
@@ -81,10 +108,9 @@ ClusterRow read_cluster_row(SqlTransaction& transaction, const StoreIdentity& ex
   }
   const auto& [name, version, now, mode, recovery_time, prune_watermark, store_id] = rows.front();
   if (version != kStoreSchemaVersion) {
-    transaction.fail(make_error(
-        StatusCode::kUnavailable, "the store has schema version {}, but this release requires {}{}",
-        version, kStoreSchemaVersion,
-        version < kStoreSchemaVersion ? "; run `tickwire store init` to upgrade it" : ""));
+    transaction.fail(make_error(StatusCode::kUnavailable,
+                                "the store has schema version {}, but this release requires {}",
+                                version, kStoreSchemaVersion));
   } else if (name != expected.cluster_name) {
     transaction.fail(
         make_error(StatusCode::kUnavailable,
@@ -103,15 +129,6 @@ ClusterRow read_cluster_row(SqlTransaction& transaction, const StoreIdentity& ex
           store_id, mode == kAutomaticRecovery};
 }
 
-void execute_schema_statements(SqlTransaction& transaction, SqlDialect dialect,
-                               std::span<const char* const> statements) {
-  for (const char* const statement : statements) {
-    transaction.execute(fmt::format(fmt::runtime(statement),
-                                    dialect == SqlDialect::kPostgresql ? R"(COLLATE "C")" : "",
-                                    "ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED"));
-  }
-}
-
 Status create_store_schema(SqlConnection& connection, const StoreIdentity& identity,
                            StoreId default_id) {
   const bool is_postgresql = connection.get_dialect() == SqlDialect::kPostgresql;
@@ -128,13 +145,9 @@ Status create_store_schema(SqlConnection& connection, const StoreIdentity& ident
     if (is_postgresql) {
       execute_schema_statements(transaction, connection.get_dialect(), kPostgresqlStatements);
     }
-    transaction.execute("INSERT INTO tickwire_cluster VALUES ($1, 1, 0, 0, 0, $2)",
-                        identity.cluster_name,
+    transaction.execute("INSERT INTO tickwire_cluster VALUES ($1, $2, 0, 0, 0, $3)",
+                        identity.cluster_name, kStoreSchemaVersion,
                         identity.store_id == 0 ? default_id : identity.store_id);
-  }
-  // If the store is another cluster's, the check below rolls the upgrade back.
-  if (!transaction.execute("SELECT 1 FROM tickwire_cluster WHERE schema_version = 1").empty()) {
-    upgrade_schema_to_version_2(transaction, connection.get_dialect());
   }
   read_cluster_row(transaction, identity);
   return transaction.commit();

@@ -41,13 +41,8 @@ inline constexpr int kAutomaticRecovery = 2;
 // Fails the transaction with kUnavailable if the store has another identity or schema version.
 ClusterRow read_cluster_row(SqlTransaction& transaction, const StoreIdentity& expected);
 
-// In a statement, {0} makes a column compare bytewise. {1} deletes a row with its parent, so that a
-// later match with the same id inherits nothing.
-void execute_schema_statements(SqlTransaction& transaction, SqlDialect dialect,
-                               std::span<const char* const> statements);
-
 // A new store gets `identity.store_id`, or `default_id` if that is 0. An initialized store is
-// compared with `identity`, and upgraded to kStoreSchemaVersion.
+// compared with `identity`.
 Status create_store_schema(SqlConnection& connection, const StoreIdentity& identity,
                            StoreId default_id);
 
