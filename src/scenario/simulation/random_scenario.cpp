@@ -45,6 +45,11 @@ Scenario ScenarioGenerator::generate() {
   draw_cpu_steal();
   random_ = Random(Random(scenario_.seed ^ 0xd0b1'0000'0000).draw_bits());
   draw_failure_tolerance();
+  random_ = Random(Random(scenario_.seed ^ 0xd157'0000'0000).draw_bits());
+  // A delay applies to a whole request, and this time to each of its round trips.
+  if (scenario_.simulation.store_delay_ms == 0 && random_.draw_bool(0.25)) {
+    scenario_.simulation.store_round_trip_ms = draw_number(1, 40);
+  }
   return std::move(scenario_);
 }
 
