@@ -74,6 +74,65 @@ FeedCursor append_due_entries(SqlTransaction& transaction, WallTime now,
   return {last_index, last_index, now};
 }
 
+// The feed index or the due time, the match id and the ordinal.
+using FeedEntry = std::tuple<std::uint64_t, std::string, std::size_t>;
+
+void add_entries(SqlTransaction& transaction, const ClusterRow& cluster,
+                 const std::vector<FeedEntry>& entries, StoredCompletions& page) {
+  // The rows are not locked. One that has changed since the query above has a later entry too.
+  std::set<std::string> match_ids;
+  for (const auto& [index, match_id, ordinal] : entries) {
+    match_ids.insert(match_id);
+  }
+  const std::map<RowKey, MatchRow> rows = select_rows_of_ids(transaction, match_ids);
+  const std::map<RowKey, StoredResult> results = read_complete_results(transaction, rows);
+  for (const auto& [index, match_id, ordinal] : entries) {
+    const auto row = rows.find({match_id, ordinal});
+    if (row != rows.end() &&
+        (row->second.has_final_record() ||
+         (row->second.match.is_unresolved && !cluster.hides_unresolved_matches()))) {
+      const auto result = results.find(row->first);
+      page.entries.push_back({row->second.match, result != results.end()
+                                                     ? std::optional(result->second)
+                                                     : std::nullopt});
+    }
+  }
+}
+
+StoredCompletions read_page(SqlTransaction& transaction, const ClusterRow& cluster,
+                            const StoreReadCompletions& request, bool may_append) {
+  // A restored store gives the lost indices to other entries, at other times.
+  StoredCompletions page{.has_restarted = request.cursor.index != 0};
+  transaction.enqueue_query(
+      "SELECT 1 FROM tickwire_feed_heads WHERE feed_index = $1 AND append_time = $2",
+      SqlTransaction::convert_parameters(request.cursor.head_index, request.cursor.head_time),
+      [&page] { page.has_restarted = false; });
+  const FeedHead head = select_feed_head(transaction, cluster.now, request.includes_acknowledged);
+  page.next_cursor =
+      may_append && head.has_due_entry
+          ? append_due_entries(transaction, cluster.now, request.includes_acknowledged)
+          : head.end_cursor;
+  const std::size_t limit = std::clamp<std::size_t>(request.limit, 1, kMaxEntriesPerRequest);
+  // One statement, so that a concurrent acknowledgement cannot hide an entry from both halves.
+  auto entries = transaction.execute<std::uint64_t, std::string, std::size_t>(
+      R"(SELECT * FROM (SELECT feed_index, match_id, ordinal FROM tickwire_completions
+                        WHERE state = 0 AND feed_index > $1 AND feed_index <= $2
+                        ORDER BY feed_index LIMIT $3) AS unacknowledged
+         UNION ALL
+         SELECT * FROM (SELECT feed_index, match_id, ordinal FROM tickwire_completions
+                        WHERE state = $4 AND feed_index > $1 AND feed_index <= $2
+                        ORDER BY feed_index LIMIT $5) AS acknowledged
+         ORDER BY feed_index)",
+      page.has_restarted ? 0 : request.cursor.index, page.next_cursor.head_index, limit + 1,
+      kAcknowledged, request.includes_acknowledged ? limit + 1 : 0);
+  if (entries.size() > limit) {
+    entries.resize(limit);
+    page.next_cursor.index = std::get<0>(entries.back());
+  }
+  add_entries(transaction, cluster, entries, page);
+  return page;
+}
+
 }  // namespace
 
 void update_completion(SqlTransaction& transaction, const ClusterRow& cluster,
@@ -117,51 +176,34 @@ FeedHead read_feed_head(SqlTransaction& transaction, const ClusterRow& cluster,
 
 StoredCompletions read_completions(SqlTransaction& transaction, const ClusterRow& cluster,
                                    const StoreReadCompletions& request) {
-  // A restored store gives the lost indices to other entries, at other times.
-  StoredCompletions page{.has_restarted = request.cursor.index != 0};
-  transaction.enqueue_query(
-      "SELECT 1 FROM tickwire_feed_heads WHERE feed_index = $1 AND append_time = $2",
-      SqlTransaction::convert_parameters(request.cursor.head_index, request.cursor.head_time),
-      [&page] { page.has_restarted = false; });
-  const FeedHead head = select_feed_head(transaction, cluster.now, request.includes_acknowledged);
-  page.next_cursor = head.has_due_entry ? append_due_entries(transaction, cluster.now,
-                                                             request.includes_acknowledged)
-                                        : head.end_cursor;
-  const std::size_t limit = std::clamp<std::size_t>(request.limit, 1, kMaxEntriesPerRequest);
-  // One statement, so that a concurrent acknowledgement cannot hide an entry from both halves.
-  auto entries = transaction.execute<std::uint64_t, std::string, std::size_t>(
-      R"(SELECT * FROM (SELECT feed_index, match_id, ordinal FROM tickwire_completions
-                        WHERE state = 0 AND feed_index > $1 AND feed_index <= $2
-                        ORDER BY feed_index LIMIT $3) AS unacknowledged
-         UNION ALL
-         SELECT * FROM (SELECT feed_index, match_id, ordinal FROM tickwire_completions
-                        WHERE state = $4 AND feed_index > $1 AND feed_index <= $2
-                        ORDER BY feed_index LIMIT $5) AS acknowledged
-         ORDER BY feed_index)",
-      page.has_restarted ? 0 : request.cursor.index, page.next_cursor.head_index, limit + 1,
-      kAcknowledged, request.includes_acknowledged ? limit + 1 : 0);
-  if (entries.size() > limit) {
-    entries.resize(limit);
-    page.next_cursor.index = std::get<0>(entries.back());
-  }
-  // The rows are not locked. One that has changed since the query above has a later entry too.
-  std::set<std::string> match_ids;
-  for (const auto& [index, match_id, ordinal] : entries) {
-    match_ids.insert(match_id);
-  }
-  const std::map<RowKey, MatchRow> rows = select_rows_of_ids(transaction, match_ids);
-  const std::map<RowKey, StoredResult> results = read_complete_results(transaction, rows);
-  for (const auto& [index, match_id, ordinal] : entries) {
-    const auto row = rows.find({match_id, ordinal});
-    if (row != rows.end() &&
-        (row->second.has_final_record() ||
-         (row->second.match.is_unresolved && !cluster.hides_unresolved_matches()))) {
-      const auto result = results.find(row->first);
-      page.entries.push_back({row->second.match, result != results.end()
-                                                     ? std::optional(result->second)
-                                                     : std::nullopt});
+  return read_page(transaction, cluster, request, /*may_append=*/true);
+}
+
+StoredCompletions read_completions_of_full_store(SqlTransaction& transaction,
+                                                 const ClusterRow& cluster,
+                                                 const StoreReadCompletions& request) {
+  StoredCompletions page{.next_cursor = request.cursor};
+  FeedCursor& cursor = page.next_cursor;
+  if (cursor.head_index != kPendingHeadIndex) {
+    page = read_page(transaction, cluster, request, /*may_append=*/false);
+    if (!page.entries.empty() || cursor.index != cursor.head_index) {
+      return page;
     }
+    cursor = {.index = 1, .head_index = kPendingHeadIndex, .head_time = WallTime(1us)};
   }
+  // The next entry is number `index`, from 1, of those that are due at `head_time` or later.
+  const auto entries = transaction.execute<std::uint64_t, std::string, std::size_t>(
+      R"(SELECT feed_index, match_id, ordinal FROM tickwire_completions
+         WHERE state = $1 AND feed_index BETWEEN $2 AND $3
+         ORDER BY feed_index, match_id, ordinal LIMIT $4 OFFSET $5)",
+      kPending, cursor.head_time, cluster.now,
+      std::clamp<std::size_t>(request.limit, 1, kMaxEntriesPerRequest),
+      std::max<std::uint64_t>(cursor.index, 1) - 1);
+  for (const auto& [microseconds, match_id, ordinal] : entries) {
+    const WallTime due_time(std::chrono::microseconds{microseconds});
+    cursor.index = std::exchange(cursor.head_time, due_time) == due_time ? cursor.index + 1 : 2;
+  }
+  add_entries(transaction, cluster, entries, page);
   return page;
 }
 

@@ -16,6 +16,7 @@ class ObservedConnection final : public SqlConnection {
       : connection_(connection), is_full_(is_full), round_trip_count_(round_trip_count) {}
 
   [[nodiscard]] SqlDialect get_dialect() const override { return connection_.get_dialect(); }
+  [[nodiscard]] bool is_full() const override { return is_full_; }
   Status begin_transaction() override { return connection_.begin_transaction(); }
   Status enqueue(const std::string& sql, std::span<const SqlParameter> parameters) override {
     if (is_full_ && (sql.starts_with("INSERT") || sql.starts_with("UPDATE"))) {

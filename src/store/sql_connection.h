@@ -34,6 +34,8 @@ class SqlConnection {
   [[nodiscard]] virtual SqlDialect get_dialect() const = 0;
   // True after an error that requires a new connection.
   [[nodiscard]] virtual bool is_broken() const { return false; }
+  // True if a statement since `begin_transaction` has failed for lack of space.
+  [[nodiscard]] virtual bool is_full() const = 0;
   // For a server that is not the store. Afterwards the connection may be broken.
   virtual void reject_server(const Status& /*cause*/) {}
   virtual Status begin_transaction() = 0;

@@ -64,8 +64,8 @@ class RequestHandler {
  public:
   using Response = Result<StoreResponse>;
 
-  RequestHandler(SqlTransaction& transaction, const ClusterRow& cluster)
-      : transaction_(transaction), cluster_(cluster) {}
+  RequestHandler(SqlTransaction& transaction, const ClusterRow& cluster, bool is_full)
+      : transaction_(transaction), cluster_(cluster), is_full_(is_full) {}
 
   // A heartbeat that was delayed past its run's deregistration does not undo it.
   Response operator()(const StoreHeartbeat& request) {
@@ -200,7 +200,8 @@ class RequestHandler {
   }
 
   Response operator()(const StoreReadCompletions& request) {
-    return {read_completions(transaction_, cluster_, request)};
+    return {is_full_ ? read_completions_of_full_store(transaction_, cluster_, request)
+                     : read_completions(transaction_, cluster_, request)};
   }
 
   Response operator()(const StoreGetFeedHead& request) {
@@ -298,12 +299,11 @@ class RequestHandler {
  private:
   SqlTransaction& transaction_;
   ClusterRow cluster_;
+  bool is_full_;  // An earlier attempt has failed for lack of space.
 };
 
-}  // namespace
-
-Result<StoreResponse> execute_sql_request(SqlConnection& connection, StoreIdentity& identity,
-                                          const StoreRequest& request) {
+Result<StoreResponse> execute_transaction(SqlConnection& connection, StoreIdentity& identity,
+                                          const StoreRequest& request, bool is_full) {
   SqlTransaction transaction(connection);
   const ClusterRow cluster = read_cluster_row(transaction, identity);
   if (!transaction.get_status().is_ok()) {
@@ -311,13 +311,28 @@ Result<StoreResponse> execute_sql_request(SqlConnection& connection, StoreIdenti
     return transaction.get_status();
   }
   identity.store_id = cluster.store_id;
-  Result<StoreResponse> response = std::visit(RequestHandler(transaction, cluster), request);
+  Result<StoreResponse> response =
+      std::visit(RequestHandler(transaction, cluster, is_full), request);
   // kFailedPrecondition describes a row, so it needs a confirmation too.
   if (!std::holds_alternative<StoreGetFeedHead>(request) &&
       (response.is_ok() || response.get_status().get_code() == StatusCode::kFailedPrecondition)) {
     TICKWIRE_RETURN_IF_ERROR(transaction.commit());
   }
   TICKWIRE_RETURN_IF_ERROR(transaction.get_status());
+  return response;
+}
+
+}  // namespace
+
+Result<StoreResponse> execute_sql_request(SqlConnection& connection, StoreIdentity& identity,
+                                          const StoreRequest& request) {
+  Result<StoreResponse> response =
+      execute_transaction(connection, identity, request, /*is_full=*/false);
+  const auto* const read = std::get_if<StoreReadCompletions>(&request);
+  if (!response.is_ok() && connection.is_full() && read != nullptr &&
+      !read->includes_acknowledged) {
+    return execute_transaction(connection, identity, request, /*is_full=*/true);
+  }
   return response;
 }
 

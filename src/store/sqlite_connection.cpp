@@ -97,7 +97,10 @@ void SqliteConnection::define_functions() {
   define("tickwire_confirm", 0, [](sqlite3_context*, int, sqlite3_value**) {});
 }
 
-Status SqliteConnection::begin_transaction() { return execute("BEGIN IMMEDIATE", {}).get_status(); }
+Status SqliteConnection::begin_transaction() {
+  is_full_ = false;
+  return execute("BEGIN IMMEDIATE", {}).get_status();
+}
 
 Status SqliteConnection::enqueue(const std::string& sql, std::span<const SqlParameter> parameters) {
   auto& cached_statement = statements_[sql];
@@ -123,6 +126,7 @@ Status SqliteConnection::enqueue(const std::string& sql, std::span<const SqlPara
     result.rows.push_back(read_row(statement));
   }
   const Status status = code == SQLITE_DONE ? Status() : get_last_error();
+  is_full_ |= code == SQLITE_FULL;
   sqlite3_reset(statement);
   sqlite3_clear_bindings(statement);
   results_.push_back(std::move(result));

@@ -20,6 +20,7 @@ class SqliteConnection final : public SqlConnection {
                                                         std::function<WallTime()> get_time);
 
   [[nodiscard]] SqlDialect get_dialect() const override { return SqlDialect::kSqlite; }
+  [[nodiscard]] bool is_full() const override { return is_full_; }
   Status begin_transaction() override;
   // Runs the statement at once.
   Status enqueue(const std::string& sql, std::span<const SqlParameter> parameters) override;
@@ -45,6 +46,7 @@ class SqliteConnection final : public SqlConnection {
   std::unique_ptr<sqlite3, Deleter> database_;
   std::unordered_map<std::string, std::unique_ptr<sqlite3_stmt, Deleter>> statements_;
   std::vector<SqlResult> results_;
+  bool is_full_ = false;
 };
 
 }  // namespace tickwire

@@ -215,6 +215,41 @@ TEST(RestoredFeedTest, RepeatsEntriesAlthoughTheCursorsIndexIsReused) {
   EXPECT_EQ(page.entries[1].match.match_id, "new");
 }
 
+TEST(FullFeedTest, HasEveryResultOnceAndRestartsWhenTheStoreHasSpace) {
+  WallTime time(1h);
+  MemoryStore store([&] { return time; });
+  Ids expected_ids;
+  for (int index = 10; index < 30; ++index) {
+    time += index % 7 == 0 ? 1ms : 0ms;
+    const MatchReport report{expected_ids.emplace_back(std::to_string(index)),
+                             2,
+                             make_record(MatchPhase::kEnded),
+                             {},
+                             false,
+                             {make_final_copy(1, 0)}};
+    ASSERT_TRUE(store.execute(StoreReportMatches{{report}}).is_ok());
+    if (index == 14) {
+      ASSERT_TRUE(store.execute(StoreReadCompletions()).is_ok());
+    }
+  }
+  store.set_full(true);
+  Ids ids;
+  StoreReadCompletions request{.limit = 3};
+  for (int page_index = 0; page_index < 10; ++page_index) {
+    const Result<StoredCompletions> page = store.execute(request);
+    ASSERT_TRUE(page.is_ok() && !page->has_restarted);
+    request.cursor = page->next_cursor;
+    EXPECT_LE(request.cursor.index, request.cursor.head_index);  // As the API requires.
+    for (const StoredCompletion& entry : page->entries) {
+      EXPECT_TRUE(entry.result);
+      ids.push_back(entry.match.match_id);
+    }
+  }
+  EXPECT_EQ(ids, expected_ids);
+  store.set_full(false);
+  EXPECT_TRUE(store.execute(request)->has_restarted);
+}
+
 // Each commit waits for a standby, so the writers' transactions overlap.
 TEST_F(DirectoryTest, FeedMissesNoConcurrentCompletionAcrossAPostgresFailover) {
   constexpr std::size_t kWriterCount = 4;

@@ -3,6 +3,7 @@
 #include "common/error.h"
 #include "node/requests/results.h"
 #include "node/services/response_limits.h"
+#include "store/completion_feed.h"
 
 namespace tickwire {
 namespace {
@@ -86,8 +87,9 @@ void CompletionReader::handle_page(const Key& key, std::uint64_t read_number,
     return;
   }
   waiters_.set_idle(next_key, stored.get_status());
-  if (!stored.is_ok()) {
-    context_.scheduler.run_after(kRetryDelay, [this, key] { start_read(key); });
+  // The cursor of a full store is beyond its head, which then does not tell when to read.
+  if (!stored.is_ok() || next_key.cursor.head_index == kPendingHeadIndex) {
+    context_.scheduler.run_after(kRetryDelay, [this, next_key] { start_read(next_key); });
     return;
   }
   if (idle_keys_.empty()) {

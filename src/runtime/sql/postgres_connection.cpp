@@ -138,6 +138,7 @@ Result<std::unique_ptr<PostgresConnection>> PostgresConnection::connect(
 PostgresConnection::~PostgresConnection() { PQfinish(connection_); }
 
 Status PostgresConnection::begin_transaction() {
+  is_full_ = false;
   TICKWIRE_RETURN_IF_ERROR(
       send_statement(CommandKind::kBegin, "BEGIN ISOLATION LEVEL READ COMMITTED"));
   return send_statement(CommandKind::kStandbyQuery, kSettingsStatement);
@@ -358,6 +359,7 @@ Result<SqlResult> PostgresConnection::convert_result(CommandKind kind, PGresult*
   if (state == "26000" || state == "42P05") {  // An unknown or a duplicate prepared statement.
     return fail(message + "; a connection pooler must support protocol-level prepared statements");
   }
+  is_full_ |= state == "53100";               // disk_full
   const bool lacks_table = state == "42P01";  // undefined_table
   return make_error(classify_error(state), "the store at {}: {}{}", server_, message,
                     lacks_table ? "; run `tickwire store init` if this is the right database" : "");

@@ -31,6 +31,7 @@ class PostgresConnection final : public SqlConnection {
 
   [[nodiscard]] SqlDialect get_dialect() const override { return SqlDialect::kPostgresql; }
   [[nodiscard]] bool is_broken() const override { return !failure_.is_ok(); }
+  [[nodiscard]] bool is_full() const override { return is_full_; }
   void reject_server(const Status& cause) override { failure_ = cause; }
   Status begin_transaction() override;
   Status enqueue(const std::string& sql, std::span<const SqlParameter> parameters) override;
@@ -75,6 +76,7 @@ class PostgresConnection final : public SqlConnection {
   pg_conn* connection_ = nullptr;
   std::string warning_;  // The last one of the current pipeline.
   Status failure_;
+  bool is_full_ = false;
   std::vector<Command> commands_;                       // Those whose results have not been read.
   std::size_t segment_bytes_ = 0;                       // Since the last synchronization point.
   std::map<std::string, std::string> statement_names_;  // By their SQL.
