@@ -11,3 +11,7 @@ only if the backend gets all of the previous one, and that read is recorded.
 **Cost.** One more read of the store, only for a result that has changed since it was read.
 
 **Test.** `ServedRangeTest.DecodedPageCountsAsTheLastOnlyIfItHasTheLastEvent`.
+
+**A bug in the first fix.** While a node is missing, the page after the last event is an error, so no decoded read ever permitted the
+acknowledgement. A model-run review found that. The error now records the read too
+(`ResultTest.DecodedReadOfTheLastEventPermitsTheAcknowledgementWhileANodeIsMissing`).

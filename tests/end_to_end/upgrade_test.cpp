@@ -25,7 +25,12 @@ class UpgradeTest : public ClusterTest, public testing::WithParamInterface<int> 
   void expect_answers(const Json& answers) {
     for (const auto& [match_id, answer] : answers.items()) {
       const Json result = read_match("result", match_id);
-      const Json expected_result = answer.value("result", Json{{"phase", "aborted"}});
+      Json expected_result = answer.value("result", Json{{"phase", "aborted"}});
+      // Earlier releases answered an aborted match with a watermark that could exclude saved
+      // events.
+      if (expected_result.contains("saved_tick")) {
+        expected_result["saved_tick"] = expected_result.at("last_tick");
+      }
       for (const auto& [field, value] : expected_result.items()) {
         EXPECT_EQ(result.at(field), value) << match_id;
       }

@@ -57,7 +57,8 @@ TEST_F(SavedTickTest, EventsThatAreUnsavedWhenThePrimaryProposesTheAbortStayUnsa
     get_node(standby).set_conditions({.is_paused = true});
   }
   cluster->run_for(2s);
-  cluster->submit_request(get_node_index(match.primary), AbortMatchRequest{"m"}, [](auto) {});
+  cluster->submit_request(get_node_index(match.primary), AbortMatchRequest{"m"},
+                          [](const ControlResponse&) {});
   cluster->run_for(1500ms);
   set_member_conditions({});
   ASSERT_TRUE(wait_for_phase(MatchPhase::kAborted));

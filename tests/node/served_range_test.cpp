@@ -153,6 +153,34 @@ INSTANTIATE_TEST_SUITE_P(FullStates, ServedRangeAfterRestoreTest, testing::Bool(
 
 using FullStoreResultTest = ResultTest;
 
+TEST_F(ResultTest, DecodedReadOfTheLastEventPermitsTheAcknowledgementWhileANodeIsMissing) {
+  play_match();
+  const auto block_store = [&](const ReplicaEndpoint& replica) {
+    get_node(replica).set_conditions({.blocks_store = true});
+  };
+  get_node(match.standbys[0]).set_conditions({.fsync_delay = 1h});
+  call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(10)});
+  stop_cluster();
+  get_node(match.standbys[0]).set_conditions({});
+  restart_stopped_nodes();
+  block_store(match.primary);
+  block_store(match.standbys[1]);
+  cluster->run_for(30s);
+  const int node_index = find_uninvolved_node(match);
+  const auto first_result = call<MatchResult>(GetResultRequest{"m"}, node_index);
+  get_node(match.primary).set_conditions({});
+  cluster->run_for(10s);
+  const auto result = call<MatchResult>(GetResultRequest{"m"}, node_index);
+  ASSERT_EQ(result.phase, MatchPhase::kAborted);
+  ASSERT_GT(result.last_tick, first_result.last_tick);
+  ASSERT_THAT(result.missing_nodes, testing::SizeIs(1));
+  ASSERT_FALSE(get_error(AcknowledgeResultRequest{"m"}, node_index).is_ok());
+  call<EventPage>(
+      ReadEventsRequest{.match_id = "m", .first_sequence = live_events.size(), .is_decoded = true},
+      node_index);
+  EXPECT_EQ(get_error(AcknowledgeResultRequest{"m"}, node_index).get_message(), "");
+}
+
 TEST_F(ResultTest, IncompleteResultIsNotServedUntilItsReadIsRecorded) {
   play_match();
   restart_cluster_after_power_loss();

@@ -150,6 +150,24 @@ TEST_P(StoreConformanceTest, LaterTermReplacesTheUnsavedEventsOfADeposedPrimary)
   EXPECT_EQ(get_code(StoreAcknowledge{"m", {}, revision}), StatusCode::kFailedPrecondition);
 }
 
+TEST_P(StoreConformanceTest, RevisionChangesWithTheSavedTickAndTheOutcome) {
+  std::uint64_t revision = 0;
+  const auto expect_new_revision = [&] {
+    const std::uint64_t previous_revision = std::exchange(revision, get_match().result_revision);
+    EXPECT_GT(revision, previous_revision);
+  };
+  upload_copy(make_record(), make_copy(1, 1, 3, 1));
+  expect_new_revision();
+  upload_copy(make_record(), make_copy(2, 1, 3, 3));
+  expect_new_revision();
+  report_match({"m", 3, aborted});
+  expect_new_revision();
+  ResultCopy longer_copy = make_copy(3, 1, 3, 3);
+  longer_copy.position.tick = 5;
+  upload_copy(aborted, longer_copy);
+  expect_new_revision();
+}
+
 TEST_P(StoreConformanceTest, AcknowledgedResultNeverReturnsAndKeepsItsId) {
   upload_copy(ended, make_final_copy(1, 3));
   const std::uint64_t revision = get_match().result_revision;
@@ -180,11 +198,12 @@ TEST_P(StoreConformanceTest, UnresolvedMatchIsOfferedAgainOnlyWithNewEvents) {
   longer_log.position.tick = 4;
   EXPECT_EQ(upload_copy(running, longer_log), 0);
   EXPECT_TRUE(get_match().is_acknowledged);
-  EXPECT_EQ(get_match().result_revision, revision);
+  const std::uint64_t longer_revision = get_match().result_revision;
+  EXPECT_GT(longer_revision, revision);
 
   upload_copy(aborted, make_copy(1, 1, 5, 5));
   EXPECT_FALSE(get_match().is_acknowledged);
-  EXPECT_GT(get_match().result_revision, revision);
+  EXPECT_GT(get_match().result_revision, longer_revision);
   EXPECT_THAT(read_payloads(), SizeIs(5));
 }
 

@@ -115,6 +115,14 @@ void respond_to_read(ServiceContext& context, const MatchLookup& lookup, bool is
   }
 }
 
+// True if `request` follows the last event of a result that has unread events. While a node is
+// missing, it gets an error instead of the empty page, but counts as the read of the end too.
+bool is_read_beyond_the_end(const ReadEventsRequest& request, const MatchLookup& lookup) {
+  return check_readability(request.match_id, lookup).is_ok() && !request.result_revision &&
+         (lookup.match->read_state & kHasUnreadEvents) != 0 &&
+         request.first_sequence == lookup.result.event_count + 1;
+}
+
 void read_events(ServiceContext& context, const ReadEventsRequest& request, Incarnation incarnation,
                  bool is_internal_read, const Callback<ControlResponse>& respond) {
   context.store.submit(
@@ -125,7 +133,18 @@ void read_events(ServiceContext& context, const ReadEventsRequest& request, Inca
             stored.is_ok() ? make_event_page(request, stored->lookup, std::move(stored->events))
                            : stored.get_status();
         if (!page.is_ok()) {
-          respond({page.get_status()});
+          if (stored.is_ok() && is_internal_read && !request.is_read_only &&
+              is_read_beyond_the_end(request, stored->lookup)) {
+            const StoredMatch& row = *stored->lookup.match;
+            context.store.submit(
+                StoreRecordRead{row.match_id, row.record.incarnation, row.result_revision,
+                                kHasUnreadEvents},
+                [respond, status = page.get_status()](const Result<std::monostate>& /*outcome*/) {
+                  respond({status});
+                });
+          } else {
+            respond({page.get_status()});
+          }
           return;
         }
         bool has_last_event =
