@@ -379,6 +379,16 @@ TEST_F(EventHistoryTest, ExportAndRecoveryMergeTheDisksOfSuccessiveReplicas) {
   expect_every_event_in_unresolved_result();
 }
 
+TEST_F(EventHistoryTest, HistoryIsFetchedFromARestartedNodeDuringAStoreOutage) {
+  play_long_match(/*standby_count=*/1);
+  lose_original_replicas();
+  cluster->get_store().set_all_member_states(StoreMemberState::kKilled);
+  find_node(match.standbys[0]).restart();
+  find_node(match.primary).restart();
+  cluster->run_for(20s);
+  EXPECT_EQ(read_page(1, 0).events.at(0).event, live_events.front());
+}
+
 TEST_F(EventHistoryTest, HistoryIsFetchedFromADiskWithSlowReads) {
   play_long_match(/*standby_count=*/1);
   lose_original_replicas();

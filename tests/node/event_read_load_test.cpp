@@ -58,5 +58,21 @@ TEST_F(EventReadLoadTest, ScanThatLosesItsSourceAnswersWithinTheRequestTimeout) 
   EXPECT_TRUE(cluster->run_until([&] { return response.has_value(); }, 3100ms));
 }
 
+using EventDecodingTest = ClusterTest;
+
+TEST_F(EventDecodingTest, NodeOfAnotherBuildDecodesARunningMatchDuringAStoreOutage) {
+  start_cluster({.cluster = {.node_count = 4}});
+  const int node_index = find_uninvolved_node(create_match("m"));
+  call<AppliedTick>(SendCommandRequest{"m", "emit"});
+  cluster->get_node(node_index).kill();
+  game.build = "test-2";
+  cluster->get_node(node_index).restart();
+  cluster->run_for(5s);
+  cluster->get_store().set_all_member_states(StoreMemberState::kKilled);
+  const auto page = call<EventPage>(
+      ReadEventsRequest{.match_id = "m", .types = {"echo"}, .is_decoded = true}, node_index);
+  EXPECT_THAT(page.events, testing::ElementsAre(testing::Field(&SavedEvent::name, "echo")));
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -109,6 +109,8 @@ class Outbox {
   void handle_receipt(Entry& entry, const MatchReceipt& receipt);
   void upload_pages(Entry& entry, const CopySource& source, EventSequence first_event);
   void fetch_record(Entry& entry);
+  // Tells the replicas in the record of `entry` that this node has the match's older events.
+  void offer_history(const Entry& entry);
   void keep_files(Entry& entry, bool is_pruned);
   void retain_files(Entry& entry, bool may_delete);
   void delete_files(Entry& entry);

@@ -3,6 +3,7 @@
 
 #include "match/match_id.h"
 #include "node/outbox/outbox.h"
+#include "node/services/control.h"
 
 namespace tickwire {
 namespace {
@@ -100,6 +101,10 @@ void Outbox::send_batch() {
         }
         if (receipts.is_ok()) {
           handle_recovery_time(receipts->front().recovery_time);
+        } else if (is_unavailable) {
+          for (const auto& [incarnation, entry] : entries_) {
+            offer_history(entry);
+          }
         }
         is_reporting_ = false;
         schedule_batch();
@@ -179,15 +184,21 @@ void Outbox::fetch_record(Entry& entry) {
           mark_confirmed(entry);
           retain_files(entry, /*may_delete=*/true);
         } else {
-          // The match's current replicas may lack the older events.
-          if (const ReplicaEndpoint& primary = entry.record.config.primary; primary.id != 0) {
-            context_.rpc.call(primary.worker,
-                              OfferHistoryRequest{primary.id, context_.options.endpoint}, {500ms},
-                              [](const Result<bool>& /*has_replica*/) {});
-          }
+          offer_history(entry);
           finish_step(entry, advance_report_interval(entry));
         }
       });
+}
+
+void Outbox::offer_history(const Entry& entry) {
+  if (entry.files.empty() || entry.record.is_final() || entry.record.revision == 0) {
+    return;
+  }
+  // Without the store the record may be old, and one of its standbys the current primary.
+  for (const ReplicaEndpoint& member : get_members(entry.record.config)) {
+    context_.rpc.call(member.worker, OfferHistoryRequest{member.id, context_.options.endpoint},
+                      {500ms}, [](const Result<bool>& /*has_replica*/) {});
+  }
 }
 
 void Outbox::finish_step(Entry& entry, Duration delay) {

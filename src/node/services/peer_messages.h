@@ -46,6 +46,7 @@ enum class RpcMethod : std::uint8_t {
   kConfirmStall = 85,
   kStoreOutcome = 86,
   kCompareSpec = 100,
+  kReadEventTypes = 101,
   kOfferHistory = 110,
   kReadArchivedHistory = 111,
   kVerifyRetainedResult = 112,
