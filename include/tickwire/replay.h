@@ -100,7 +100,7 @@ class Replay {
   // The inputs and backend commands are empty at the first tick, and at the first after a gap.
   [[nodiscard]] std::vector<ReplayInput> list_inputs() const;
   [[nodiscard]] std::vector<std::string> list_backend_commands() const;
-  // With `viewer`, only the events whose audience included it.
+  // With `viewer`, only the events whose audience included it, and none from before its join.
   [[nodiscard]] std::vector<ReplayEvent> list_events(
       std::optional<PlayerIndex> viewer = std::nullopt) const;
   // Returns nullopt at the first tick, and at the first after a gap.

@@ -37,8 +37,12 @@ Result<Bytes> export_demo(Replay& replay, const std::string& player_id) {
   World previous_world = replay.get_world();
   World previous_view(previous_world.share_layout());
   std::vector<ViewChange> changes;
-  for (std::optional player = viewer; player && player->player == viewer.player;
-       player = find_player(replay, player_id)) {
+  const auto add_events = [&] {
+    for (const ReplayEvent& event : replay.list_events(viewer.player)) {
+      recorder.add_event(event.event);
+    }
+  };
+  while (true) {
     World view = replay.project_view(viewer.player);
     list_view_differences(
         previous_view, view,
@@ -47,15 +51,22 @@ Result<Bytes> export_demo(Replay& replay, const std::string& player_id) {
         },
         changes);
     recorder.add_view(session, view, changes);
-    for (const ReplayEvent& event : replay.list_events(viewer.player)) {
-      recorder.add_event(event.event);
-    }
+    add_events();
     if (!has_next_saved_tick(replay)) {
       break;
     }
     previous_view = std::move(view);
     previous_world = replay.get_world();
     TICKWIRE_RETURN_IF_ERROR(replay.advance());
+    const std::optional<ReplayPlayer> player = find_player(replay, player_id);
+    if (!player || player->player != viewer.player) {
+      // A session gets the events of the tick that frees its seat. After a gap in the journals,
+      // the events may be those of a later holder.
+      if (replay.get_world().get_tick() == previous_world.get_tick() + 1) {
+        add_events();
+      }
+      break;
+    }
   }
   return recorder.stop_recording();
 }

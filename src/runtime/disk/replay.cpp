@@ -1,11 +1,28 @@
 #include "tickwire/replay.h"
 
+#include <algorithm>
+
 #include "common/error.h"
 #include "journal/journal_replay.h"
 #include "runtime/disk/journal_set.h"
 #include "world/view.h"
 
 namespace tickwire {
+namespace {
+
+// Returns the first event of the newest tick that can be for the holder of the seat `player`. The
+// events before a rejoin were for the same holder.
+EventSequence find_first_holder_event(const JournalReplay& replay, PlayerIndex player) {
+  const Frame* const frame = replay.get_frame();
+  const auto is_rejoin = [&](const SeatChange& change) {
+    return change.kind == SeatChange::Kind::kRejoin && change.player == player;
+  };
+  return frame != nullptr && std::ranges::any_of(frame->seat_changes, is_rejoin)
+             ? 0
+             : replay.get_match().get_seat_table().get_seat(player).first_event;
+}
+
+}  // namespace
 
 struct Replay::State {
   State(const GameDefinition& game, std::unique_ptr<JournalSet> journal_set,
@@ -109,11 +126,14 @@ std::vector<std::string> Replay::list_backend_commands() const {
 std::vector<ReplayEvent> Replay::list_events(std::optional<PlayerIndex> viewer) const {
   const EventLog& log = state_->replay.get_match().get_event_log();
   const Tick tick = get_world().get_tick();
+  check(!viewer || *viewer < get_world().get_layout().viewer_capacity,
+        "viewer exceeds the match's capacity");
+  const EventSequence first_event = viewer ? find_first_holder_event(state_->replay, *viewer) : 0;
   std::vector<ReplayEvent> events;
   for (EventSequence sequence = tick == 0 ? log.get_first_sequence()
                                           : log.count_events_through(tick - 1) + 1;
        sequence < log.get_next_sequence(); ++sequence) {
-    if (!viewer || log.is_in_audience(sequence, *viewer)) {
+    if (!viewer || (sequence >= first_event && log.is_in_audience(sequence, *viewer))) {
       const EventView event = log.get_event(sequence);
       events.push_back({event.to_event(), event.audience});
     }
