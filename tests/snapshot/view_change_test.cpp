@@ -2,6 +2,8 @@
 // does.
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "snapshot/decoder/decoder.h"
 #include "snapshot/encoder/encoder.h"
 #include "support/unit_schema.h"
@@ -16,7 +18,9 @@ constexpr std::int32_t kRadius = 1000;
 // The objects are wide and often cross the edge of the view, so the stream soon reaches its limit.
 class RandomSender : public UnitSchema {
  public:
-  explicit RandomSender(std::uint64_t seed) : random_(seed) {
+  // An acknowledgement reaches the sender after at least `delay_tick_count` ticks.
+  explicit RandomSender(std::uint64_t seed, std::size_t delay_tick_count = 0)
+      : random_(seed), pending_acknowledgements_(delay_tick_count) {
     world_.set_viewer(0, {avatar_});
     while (!world_.spawn(unit).is_null()) {
     }
@@ -26,9 +30,11 @@ class RandomSender : public UnitSchema {
     step_world();
     is_in_outage_ ^= random_.draw_bool(0.08);
     is_chaining_ ^= random_.draw_bool(0.1);
+    pending_acknowledgements_.push_back(decoder_.get_acknowledged_tick());
     if (random_.draw_bool(0.04)) {
-      acknowledged_ = decoder_.get_acknowledged_tick();
+      acknowledged_ = pending_acknowledgements_.front();
     }
+    pending_acknowledgements_.pop_front();
     const Tick tick = world_.get_tick();
     if (random_.draw_bool(0.2)) {
       SnapshotRequest request{.has_payload = false};
@@ -88,6 +94,7 @@ class RandomSender : public UnitSchema {
   }
 
   Random random_;
+  std::deque<std::optional<Tick>> pending_acknowledgements_;
   World world_{*make_layout(200)};
   ObjectId avatar_ = world_.spawn(unit);
   TickHistory history_{world_.share_layout(), make_radius_rule(kRadius)};
@@ -109,6 +116,51 @@ TEST(ViewChangeTest, ExitsAndDespawnsAreExactWithChainsOutagesAndRepeatedTicks) 
     }
     EXPECT_GT(sender.get_exit_count(), 200);
   }
+}
+
+TEST(ViewChangeTest, ExitsAndDespawnsAreExactAroundALateFirstAcknowledgement) {
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    SCOPED_TRACE(seed);
+    RandomSender sender(seed, /*delay_tick_count=*/30);
+    for (int tick = 0; tick < 100; ++tick) {
+      ASSERT_NO_FATAL_FAILURE(sender.run_tick());
+    }
+  }
+}
+
+class SeatReuseTest : public testing::Test, protected UnitSchema {
+ protected:
+  // Only the seat's first holder sees the other units. Returns the payload of the second holder's
+  // first delta.
+  Bytes encode_first_delta(bool despawns_hidden_units) {
+    World world(*make_layout(200));
+    const ObjectId avatar = world.spawn(unit);
+    world.set_viewer(0, {avatar});
+    std::vector<ObjectId> units(100);
+    std::ranges::generate(units, [&] { return world.spawn(unit); });
+    TickHistory history(world.share_layout(), make_radius_rule(kRadius));
+    SnapshotEncoder encoder(history);
+    const auto encode_tick = [&](Tick tick, SnapshotRequest request) {
+      WorldAccess::set_tick(world, tick);
+      WorldAccess::canonicalize(world);
+      history.record(world);
+      Bytes payload;
+      encoder.encode({&request, 1}, payload);
+      return payload;
+    };
+    encode_tick(1, {.join_tick = 1});
+    world.set(avatar, x, 2 * kRadius);
+    encode_tick(2, {.join_tick = 2});
+    for (const ObjectId id : std::span(units).first(despawns_hidden_units ? units.size() : 0)) {
+      world.despawn(id);
+    }
+    return encode_tick(3, {.baseline = 2, .join_tick = 2});
+  }
+};
+
+TEST_F(SeatReuseTest, PayloadsDoNotDependOnObjectsThatOnlyThePreviousHolderSaw) {
+  EXPECT_EQ(encode_first_delta(/*despawns_hidden_units=*/true),
+            encode_first_delta(/*despawns_hidden_units=*/false));
 }
 
 }  // namespace

@@ -45,11 +45,15 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
     Entry& entry = batch.entries[player];
     entry.applied_input = context_.seats.get_seat(player).next_input_sequence - 1;
     entry.plan = sessions[player]->plan_tick(history_, now);
-    if (entry.plan.snapshot) {
-      requests_.push_back({player, entry.plan.snapshot->baseline, entry.plan.snapshot->acknowledged,
-                           entry.plan.snapshot->redundancy});
+    const Tick join_tick = sessions[player]->get_join_tick();
+    if (const std::optional<SnapshotPlan>& snapshot = entry.plan.snapshot) {
+      requests_.push_back({.viewer = player,
+                           .baseline = snapshot->baseline,
+                           .acknowledged = snapshot->acknowledged,
+                           .redundancy = snapshot->redundancy,
+                           .join_tick = join_tick});
     } else if (entry.plan.extends_stream) {
-      requests_.push_back({.viewer = player, .has_payload = false});
+      requests_.push_back({.viewer = player, .has_payload = false, .join_tick = join_tick});
     }
   }
   encoder_error_ = catch_game_exception([&] {

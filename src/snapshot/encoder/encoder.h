@@ -21,6 +21,9 @@ struct SnapshotRequest {
   // If false, the viewer's stream only gets the tick's chunk, and `baseline` must be empty. Chunks
   // of single ticks take more time than one that spans the ticks, and fewer bytes.
   bool has_payload = true;
+  // Identifies the viewer's client. When it changes, the encoder discards the earlier views, so no
+  // payload depends on what the seat's previous holder has seen.
+  Tick join_tick = 0;
   // Set by the encoder: the position of the payload in the output.
   std::size_t offset = 0;
   std::size_t size = 0;

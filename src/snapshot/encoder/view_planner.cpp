@@ -112,6 +112,10 @@ void ViewPlanner::select_objects(std::span<ClientView> views, RadiusSelector& se
 
 void ViewPlanner::plan_view(ClientView& view, const SnapshotRequest& request, ChangeWindow& window,
                             ViewLists& lists) {
+  if (view.stream->join_tick != request.join_tick) {
+    *view.stream = ViewerStream();
+    view.stream->join_tick = request.join_tick;
+  }
   if (!view.has_payload) {
     const Tick tick = history_.get_newest_world().get_tick();
     view.stream->discard_before(tick - std::min(tick, kMaxBaselineAge));
@@ -131,7 +135,7 @@ void ViewPlanner::plan_view(ClientView& view, const SnapshotRequest& request, Ch
     plan_standalone_chunk(view, window, lists);
   } else {
     // After a chained payload, the baseline may return to a view that the stream lacks.
-    if (!request.acknowledged || !view.stream->find_boundaries(*request.acknowledged).empty()) {
+    if (request.acknowledged && !view.stream->find_boundaries(*request.acknowledged).empty()) {
       view.stream->seen.clear();
     }
     find_recent_additions(view, lists);

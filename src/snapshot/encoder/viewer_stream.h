@@ -82,6 +82,7 @@ class ViewerStream {
 
   // While payloads may be standalone: the live objects of any view that the client may have.
   std::vector<std::uint64_t> seen;
+  Tick join_tick = 0;                // See SnapshotRequest.
   std::uint32_t format_version = 0;  // At the last restart.
   ChunkContext context;
   // The live objects that have left the view since the oldest boundary.
