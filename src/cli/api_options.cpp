@@ -47,8 +47,8 @@ Result<ApiClientOptions> load_api_client_options(const ApiAccess& access) {
 
 Status validate_api_url(const std::string& url) {
   if (!url.starts_with("http://") && !url.starts_with("https://")) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "--api-url must start with http:// or https://, but is {}", quote_text(url));
+    // `url` may have a password.
+    return {StatusCode::kInvalidArgument, "--api-url must start with http:// or https://"};
   }
   return {};
 }

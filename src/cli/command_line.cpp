@@ -2,16 +2,34 @@
 
 #include <fmt/core.h>
 
+#include <iostream>
+#include <span>
+#include <sstream>
+
 #include "match/match_setup.h"
+#include "runtime/system/password_redaction.h"
 #include "runtime/system/system.h"
 
 namespace tickwire {
+namespace {
+
+// CLI11 quotes whole arguments, and the values of options, which may be from the environment.
+std::string redact_usage_error(std::string message, std::span<char*> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (const std::size_t start = message.find(argument); start != std::string::npos) {
+      message.replace(start, argument.size(), redact_value(argument));
+    }
+  }
+  return redact_message(message);
+}
+
+}  // namespace
 
 int report_status(const Status& status) {
   if (status.is_ok()) {
     return kExitSuccess;
   }
-  fmt::print(stderr, "error: {}\n", status.get_message());
+  fmt::print(stderr, "error: {}\n", redact_message(status.get_message()));
   return status.get_code() == StatusCode::kInvalidArgument ? kExitBadInput : kExitFailure;
 }
 
@@ -42,7 +60,10 @@ int CommandLine::parse_and_run(int argc, char** argv) {
   try {
     root_.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
-    return root_.exit(error) == 0 ? kExitSuccess : kExitBadInput;
+    std::ostringstream message;
+    const int exit_status = root_.exit(error, std::cout, message);
+    fmt::print(stderr, "{}", redact_usage_error(message.str(), std::span(argv, argc)));
+    return exit_status == 0 ? kExitSuccess : kExitBadInput;
   }
   if (!selected_action_) {
     fmt::print(stderr, "error: a subcommand is required\n\n{}", root_.help());

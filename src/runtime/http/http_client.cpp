@@ -6,6 +6,7 @@
 #include <future>
 
 #include "common/error.h"
+#include "runtime/system/password_redaction.h"
 #include "runtime/system/system.h"
 
 namespace tickwire {
@@ -33,7 +34,8 @@ bool is_host_name(const std::string& host) {
 }
 
 Status make_call_error(const HttpCall& call, std::string_view cause) {
-  return make_error(StatusCode::kUnavailable, "{} {} failed: {}", call.method, call.url, cause);
+  return make_error(StatusCode::kUnavailable, "{} {} failed: {}", call.method,
+                    redact_value(call.url), cause);
 }
 
 // Returns what libcurl's message for `curl_code` omits, or "".

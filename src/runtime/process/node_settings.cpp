@@ -5,6 +5,7 @@
 #include "common/text.h"
 #include "match/match_spec.h"
 #include "runtime/process/node_config.h"
+#include "runtime/system/password_redaction.h"
 #include "runtime/system/text_encoding.h"
 
 namespace tickwire {
@@ -14,7 +15,7 @@ constexpr std::uint64_t kMebibyte = 1 << 20;
 
 Status make_value_error(std::string_view expected, const std::string& text) {
   return make_error(StatusCode::kInvalidArgument, "must be {}, but is {}", expected,
-                    quote_text(text));
+                    quote_text(redact_value(text)));
 }
 
 // Each parser is a SettingType and a function from text to a Result.
