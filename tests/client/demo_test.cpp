@@ -83,6 +83,23 @@ TEST(DemoTest, SeekReportsTheDifferenceFromTheLastView) {
   EXPECT_EQ(log.views.size(), 3);
 }
 
+TEST(DemoTest, ListenerGetsNoChangesOfPages) {
+  const auto schema = std::make_shared<Schema>();
+  const TypeId type = schema->add_type("player");
+  schema->add_int_array(type, "items", 70);
+  World view(
+      *WorldLayout::create(schema, std::vector<std::size_t>(schema->get_types().size(), 4), 2));
+  const ObjectId id = view.spawn(type);
+  DemoRecorder recorder;
+  ASSERT_TRUE(recorder.start_recording().is_ok());
+  recorder.add_view({.player = 0, .tick_rate = 60}, view, {});
+  ViewLog log;
+  DemoPlayer player = *DemoPlayer::open(recorder.stop_recording(), &log);
+  ASSERT_TRUE(player.advance(INFINITY).is_ok());
+  ASSERT_EQ(log.changes.at(0).size(), 1);
+  EXPECT_EQ(log.changes[0][0].id, id);
+}
+
 TEST(DemoTest, DamageCostsOnlyItsSegmentAndIsReported) {
   const RandomDemo demo = record_random_demo(1, 4 * kMaxViewsPerDemoSegment);
   Bytes bytes = demo.bytes;

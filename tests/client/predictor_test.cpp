@@ -217,6 +217,23 @@ TEST_F(PredictorTest, OnlyOmittedTypesLackTheObjectsOfOthers) {
   EXPECT_FALSE(world.contains(other_rocket));
 }
 
+TEST(PredictorPageTest, AvatarOfAnOmittedTypeHasItsArrayWithoutAnOwner) {
+  const auto schema = std::make_shared<Schema>();
+  const TypeId type = schema->add_type("player", {.omitted_from_prediction = true});
+  const std::vector<IntField> items = schema->add_int_array(type, "items", 70);
+  World view(
+      *WorldLayout::create(schema, std::vector<std::size_t>(schema->get_types().size(), 4), 2));
+  view.spawn(type);
+  const ObjectId avatar = view.spawn(type);
+  view.set_viewer(0, {avatar});
+  view.set(avatar, items.front(), 100);
+  view.set(avatar, items.back(), 200);
+  const ClientOptions options{.schema = schema};
+  const InputPredictor predictor(options, {0, false, kTickRate}, view, {});
+  EXPECT_EQ(predictor.get_world().get(avatar, items.front()), 100);
+  EXPECT_EQ(predictor.get_world().get(avatar, items.back()), 200);
+}
+
 TEST_F(PredictorTest, ASpawnThatTheServerRefusesIsRejectedAndDisappears) {
   submit(0, 0, 1);
   inputs[0].set(fire, 0);

@@ -103,6 +103,9 @@ void list_view_differences(const World& previous, const World& view,
   const auto list_index = [&](std::size_t index) {
     const ObjectId old_id = previous.get_id(index);
     const ObjectId id = view.get_id(index);
+    if (view.get_schema().get_type(view.get_type(view.contains(id) ? id : old_id)).parent) {
+      return;  // A page is internal to its parent.
+    }
     if (previous.contains(id) && view.contains(id)) {
       if (get_teleport_count(previous, id) != get_teleport_count(view, id)) {
         changes.push_back({id, ChangeKind::kTeleported});

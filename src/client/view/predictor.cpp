@@ -190,13 +190,22 @@ void InputPredictor::prefetch_for_reconciliation() const {
 
 void InputPredictor::find_own_objects(const World& view) {
   const ObjectId avatar = view.get_viewer(session_.player).avatar;
-  controlled_objects_.assign(view.contains(avatar) ? 1 : 0, avatar);
+  controlled_objects_.clear();
+  if (view.contains(avatar)) {
+    controlled_objects_.push_back(avatar);
+    for (const TypeId page : view.get_schema().get_type(view.get_type(avatar)).pages) {
+      controlled_objects_.push_back(
+          view.get_id(view.get_range(page).first_index + view.get_slot(avatar)));
+    }
+  }
+  const std::ptrdiff_t avatar_object_count = std::ssize(controlled_objects_);
   spawned_objects_.clear();
   TypeId type;
   for (const TypeInfo& info : view.get_schema().get_types()) {
     if (info.owner_field) {
       for_each_owned_object(view, type, session_.player, [&](ObjectId id) {
-        if (id == avatar) {
+        if (std::count(controlled_objects_.begin(),
+                       controlled_objects_.begin() + avatar_object_count, id) != 0) {
           return;
         }
         if (info.spawn_key_field) {
