@@ -9,7 +9,10 @@ const MAX_BUFFERED_BYTES = 4096;
 const MAX_QUEUED_DATAGRAM_COUNT = 2048;
 
 /** @typedef {{address: Uint8Array, payload: Uint8Array}} Datagram The address is a tw_address. */
-/** @typedef {{socket: WebSocket, openTime: number, sendTime: number, waiting?: Uint8Array}} Route */
+/**
+ * @typedef {{socket: WebSocket, openTime: number, sendTime: number, stalledSendTime: number,
+ *   waiting?: Uint8Array}} Route
+ */
 
 /** @param {Uint8Array} address A tw_address. */
 function formatAddress(address) {
@@ -41,6 +44,7 @@ export class Sockets {
     const route = this.routes.get(url) || this.openRoute(url, address);
     route.sendTime = performance.now();
     this.unansweredTime = Math.min(this.unansweredTime, route.sendTime);
+    route.stalledSendTime = Math.min(route.stalledSendTime, route.sendTime);
     if (route.socket.readyState !== WebSocket.OPEN) {
       route.waiting = payload;
     } else if (route.socket.bufferedAmount < MAX_BUFFERED_BYTES) {
@@ -48,15 +52,21 @@ export class Sockets {
     }
   }
 
-  /** Returns the datagrams that have arrived, and closes the sockets that have no use. */
-  receive() {
+  /**
+   * Returns the datagrams that have arrived, and closes the sockets that have no use.
+   * @param {boolean} isStalled Only a stalled client gets answers from every replica.
+   */
+  receive(isStalled) {
     const now = performance.now();
     const isSilent = now - this.unansweredTime > SILENCE_TIMEOUT_MS;
     this.unansweredTime = isSilent ? Infinity : this.unansweredTime;
-    for (const [url, { socket, openTime, sendTime }] of this.routes) {
+    for (const [url, route] of this.routes) {
+      const { socket, openTime, sendTime } = route;
+      route.stalledSendTime = isStalled ? route.stalledSendTime : Infinity;
+      const isDead = now - route.stalledSendTime > SILENCE_TIMEOUT_MS;
       const hasFailed =
         socket.readyState === WebSocket.CLOSED && now > openTime + RECONNECT_DELAY_MS;
-      if (isSilent || hasFailed || now > sendTime + IDLE_TIMEOUT_MS) {
+      if (isSilent || isDead || hasFailed || now > sendTime + IDLE_TIMEOUT_MS) {
         socket.close();
         this.routes.delete(url);
       }
@@ -73,11 +83,11 @@ export class Sockets {
   openRoute(url, address) {
     const socket = new WebSocket(url);
     /** @type {Route} */
-    const route = { socket, openTime: performance.now(), sendTime: 0 };
+    const route = { socket, openTime: performance.now(), sendTime: 0, stalledSendTime: Infinity };
     socket.binaryType = "arraybuffer";
     socket.onopen = () => route.waiting && socket.send(route.waiting);
     socket.onmessage = (message) => {
-      this.unansweredTime = Infinity;
+      this.unansweredTime = route.stalledSendTime = Infinity;
       this.received.push({ address, payload: new Uint8Array(message.data) });
       if (this.received.length > MAX_QUEUED_DATAGRAM_COUNT) {
         this.received.shift();

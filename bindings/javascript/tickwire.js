@@ -92,7 +92,8 @@ export class Client {
     const { functions } = this.module;
     const timeNs = BigInt(Math.floor((performance.now() - this.startTime) * 1e6));
     this.check(functions.tw_client_set_time(this.handle, timeNs));
-    for (const { address, payload } of this.sockets.receive()) {
+    const isStalled = this.getState().connectionState === "reconnecting";
+    for (const { address, payload } of this.sockets.receive(isStalled)) {
       this.module.withCopies([address, payload], (source, bytes) =>
         this.check(functions.tw_client_handle_datagram(this.handle, source, bytes, payload.length)),
       );

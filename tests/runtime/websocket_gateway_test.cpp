@@ -103,6 +103,26 @@ class WebSocketGatewayTest : public DirectoryTest {
   std::list<WebSocketStream> streams;
 };
 
+TEST_F(WebSocketGatewayTest, UpgradeRequestMayHave32KiB) {
+  start_gateway();
+  const auto request_upgrade = [&](std::size_t cookie_size) {
+    const FileDescriptor client(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const auto native = SocketAddress::from_address(address, AF_INET);
+    EXPECT_EQ(connect(client.get(), &native.generic, native.get_size()), 0);
+    const std::string request =
+        "GET / HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+        "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\nCookie: a=" +
+        std::string(cookie_size, 'x') + "\r\n\r\n";
+    send(client.get(), request.data(), request.size(), MSG_NOSIGNAL);
+    std::string response(12, '\0');
+    recv(client.get(), response.data(), response.size(), MSG_WAITALL);
+    return response == "HTTP/1.1 101";
+  };
+  EXPECT_TRUE(request_upgrade(32'000));
+  EXPECT_FALSE(request_upgrade(33'000));
+  EXPECT_EQ(gateway->get_stats().refused_connection_count, 1);
+}
+
 TEST_F(WebSocketGatewayTest, RelaysDatagramsOfEverySizeBothWays) {
   start_gateway();
   WebSocketStream& stream = open_stream();

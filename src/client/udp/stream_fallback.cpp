@@ -47,8 +47,11 @@ void StreamFallback::handle_udp_datagram(ByteSpan payload, TimePoint now) {
 
 std::optional<StreamFallback::Datagram> StreamFallback::receive(TimePoint now) {
   for (Route& route : routes_) {
+    if (!is_stalled_) {
+      route.stalled_send_time = kNever;
+    }
     if (const std::optional<ByteSpan> payload = route.stream->receive()) {
-      stream_unanswered_time_ = kNever;
+      stream_unanswered_time_ = route.stalled_send_time = kNever;
       // A network can pass the probe and still block play. Each return then costs a freeze.
       if (is_udp_silent(now) && !std::exchange(is_using_stream_, true)) {
         probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
@@ -64,6 +67,7 @@ std::optional<StreamFallback::Datagram> StreamFallback::receive(TimePoint now) {
   }
   routes_.remove_if([&](const Route& route) {
     return now >= route.send_time + kIdleStreamTimeout ||
+           now - kStreamSilence >= route.stalled_send_time ||
            (route.stream->has_failed() && now >= route.open_time + kReconnectDelay);
   });
   return std::nullopt;
@@ -80,6 +84,9 @@ bool StreamFallback::send_over_stream(const Address& destination, ByteSpan paylo
     route = routes_.insert(routes_.end(), Route{destination, open_stream_(destination), now, now});
   }
   route->send_time = now;
+  if (is_stalled_) {
+    route->stalled_send_time = std::min(route->stalled_send_time, now);
+  }
   route->stream->send(payload);
   return route->stream->is_open();
 }

@@ -21,6 +21,8 @@ class StreamFallback {
     std::unique_ptr<DatagramStream> stream;
     TimePoint open_time;
     TimePoint send_time;
+    // The first send after the last arrival. Only a stalled client gets answers from every replica.
+    TimePoint stalled_send_time = kNever;
   };
   // What the caller must send to the same destination over UDP.
   struct UdpOutput {

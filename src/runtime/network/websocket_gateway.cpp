@@ -9,6 +9,8 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ip/udp.hpp>
 #include <boost/asio/ip/v6_only.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/read.hpp>
 #include <boost/beast/websocket.hpp>
 #include <list>
 #include <map>
@@ -35,6 +37,13 @@ constexpr Duration kMaxBacklogTime = 30ms;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // A client has one token, and one connection id for each replica that it knows on a worker.
 constexpr std::size_t kMaxSessionKeyCount = 4;
+// A browser adds all cookies of the host name to its request, whatever the port.
+constexpr std::uint32_t kMaxUpgradeRequestBytes = 32 << 10;
+
+struct UpgradeRequest {
+  beast::flat_buffer buffer{kMaxUpgradeRequestBytes};
+  beast::http::request_parser<beast::http::empty_body> parser;
+};
 
 // Returns a number for the session that a client's datagram claims, or nullopt if it claims none.
 std::optional<std::uint64_t> find_session_key(ByteSpan datagram) {
@@ -125,10 +134,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     stream_.auto_fragment(false);
     stream_.read_message_max(kMaxDatagramBytes);
     wait_for_deadline();
-    stream_.next_layer().async_negotiate(gateway_.tls,
-                                         [self = shared_from_this(), worker](ErrorCode tls_error) {
-                                           tls_error ? self->close() : self->accept_upgrade(worker);
-                                         });
+    stream_.next_layer().async_negotiate(
+        gateway_.tls, [self = shared_from_this(), worker](ErrorCode tls_error) {
+          tls_error ? self->close() : self->read_upgrade_request(worker);
+        });
   }
 
   void close() {
@@ -142,15 +151,31 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   tcp::socket& get_socket() { return stream_.next_layer().next_layer(); }
 
-  void accept_upgrade(const udp::endpoint& worker) {
-    stream_.async_accept([self = shared_from_this(), worker](ErrorCode error) {
-      if (error || self->open_relay(worker)) {
-        self->close();
-        return;
-      }
-      self->read_message();
-      self->read_datagram();
-    });
+  // Beast's own read of the request is limited to 1,536 bytes.
+  void read_upgrade_request(const udp::endpoint& worker) {
+    const auto request = std::make_shared<UpgradeRequest>();
+    request->parser.header_limit(kMaxUpgradeRequestBytes);
+    beast::http::async_read(
+        stream_.next_layer(), request->buffer, request->parser,
+        [self = shared_from_this(), worker, request](ErrorCode error, std::size_t size) {
+          const bool is_too_large = error == beast::http::error::header_limit ||
+                                    error == beast::http::error::buffer_overflow ||
+                                    size > kMaxUpgradeRequestBytes;
+          self->gateway_.refused_connection_count += is_too_large ? 1 : 0;
+          error || is_too_large ? self->close() : self->accept_upgrade(worker, request);
+        });
+  }
+
+  void accept_upgrade(const udp::endpoint& worker, const std::shared_ptr<UpgradeRequest>& request) {
+    stream_.async_accept(request->parser.get(),
+                         [self = shared_from_this(), worker, request](ErrorCode error) {
+                           if (error || self->open_relay(worker)) {
+                             self->close();
+                             return;
+                           }
+                           self->read_message();
+                           self->read_datagram();
+                         });
   }
 
   // The worker limits invalid requests by their source's IP address. So each network of clients
