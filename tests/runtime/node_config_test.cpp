@@ -1,5 +1,6 @@
 #include "runtime/process/node_config.h"
 
+#include "runtime/sql/postgres_url.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {
@@ -44,6 +45,22 @@ TEST_F(NodeConfigTest, FlagsOverrideTheFileAndPathsStartAtTheFile) {
               testing::ElementsAre(*parse_address("192.0.2.1:17000")));
   EXPECT_EQ(config.store.url, "postgresql://127.0.0.1:1,127.0.0.1:2/d");
   EXPECT_EQ(config.journal.quota_bytes, 1 << 30);
+}
+
+TEST_F(NodeConfigTest, PathsInTheStoreUrlStartAtTheFile) {
+  const auto load_url = [&](const std::string& url) {
+    return load_text("standalone = true\nstore.url = '" + url + "'")->store.url;
+  };
+  EXPECT_EQ(load_url("sqlite:a.sqlite"), "sqlite:" + std::string(get_path("a.sqlite")));
+  EXPECT_EQ(load_url("sqlite:/a.sqlite"), "sqlite:/a.sqlite");
+  const PostgresSettings settings =
+      parse_postgres_url(
+          load_url("postgresql://h/d?sslrootcert=ca.pem&sslcert=%2Fa.pem&sslkey=a.key"))
+          ->front();
+  EXPECT_EQ(settings.at("sslrootcert"), get_path("ca.pem"));
+  EXPECT_EQ(settings.at("sslcert"), "/a.pem");
+  EXPECT_EQ(settings.at("sslkey"), get_path("a.key"));
+  expect_error("store.url = 'sqlite::memory:'", "store.url is invalid");
 }
 
 TEST_F(NodeConfigTest, ReadsAFileWithByteOrderMarkAndCrlf) {

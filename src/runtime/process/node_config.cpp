@@ -7,6 +7,8 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "runtime/http/http_client.h"
+#include "runtime/sql/postgres_url.h"
 #include "runtime/system/system.h"
 #include "runtime/system/text_encoding.h"
 
@@ -62,6 +64,30 @@ Result<std::string> to_flag_text(const toml::node& value, SettingType type,
   return type == SettingType::kPath && !text.empty() ? (directory / text).string() : text;
 }
 
+// Makes the relative paths in the valid store URL `url` start at `directory`.
+std::string resolve_url_paths(const std::string& url, const std::filesystem::path& directory) {
+  if (const std::optional<std::string> path = find_sqlite_path(url)) {
+    return "sqlite:" + (directory / *path).string();
+  }
+  const std::size_t query_start = url.find('?');
+  if (query_start == std::string::npos || directory.empty()) {
+    return url;
+  }
+  PostgresSettings settings = parse_postgres_url(url)->front();
+  std::vector<std::string> parameters = split_text(url.substr(query_start + 1), '&');
+  for (const std::string name :
+       {"sslrootcert", "sslcert", "sslkey", "sslcrl", "sslcrldir", "passfile"}) {
+    const std::string& path = settings[name];
+    for (std::string& parameter : parameters) {
+      // To libpq, "system" means the certificates of the operating system.
+      if (parameter.starts_with(name + "=") && !path.empty() && parameter != "sslrootcert=system") {
+        parameter = name + "=" + escape_url_component((directory / path).string());
+      }
+    }
+  }
+  return fmt::format("{}?{}", url.substr(0, query_start), fmt::join(parameters, "&"));
+}
+
 Status apply_file_value(const std::string& key, const toml::node& value,
                         const std::filesystem::path& file, NodeConfig& config) {
   const auto settings = get_node_settings();
@@ -78,6 +104,9 @@ Status apply_file_value(const std::string& key, const toml::node& value,
   }
   const Result<std::string> text = to_flag_text(value, setting->type, file.parent_path());
   const Status status = text.is_ok() ? setting->apply(*text, config) : text.get_status();
+  if (status.is_ok() && key == "store.url") {
+    config.store.url = resolve_url_paths(config.store.url, file.parent_path());
+  }
   return status.is_ok() ? status
                         : make_config_error("{}: {} {}", location, key, status.get_message());
 }

@@ -1,3 +1,7 @@
+#include <algorithm>
+#include <regex>
+#include <set>
+
 #include "common/error.h"
 #include "runtime/process/diagnostics.h"
 #include "runtime/sql/store_connector.h"
@@ -7,20 +11,59 @@
 namespace tickwire {
 namespace {
 
+std::string to_lower_case(std::string text) {
+  std::ranges::transform(text, text.begin(),
+                         [](unsigned char letter) { return std::tolower(letter); });
+  return text;
+}
+
+// Evaluates `standby_names`, the value of synchronous_standby_names, for the application names of
+// the connected standbys. Only a privileged user could read pg_stat_replication.sync_state instead.
+Finding check_standbys(const std::string& standby_names,
+                       const std::vector<std::tuple<std::string>>& standbys) {
+  std::string list = to_lower_case(standby_names);
+  std::ptrdiff_t required_count = 1;
+  if (std::smatch match; std::regex_match(
+          list, match, std::regex(R"(\s*(?:any|first)?\s*(\d{1,9})\s*\(([^]*)\)\s*)"))) {
+    required_count = std::stoi(match[1]);
+    list = match[2].str();
+  }
+  const std::regex name_pattern(R"re("((?:[^"]|"")*)"|([^\s,]+))re");
+  std::set<std::string> names;
+  for (std::sregex_iterator name(list.begin(), list.end(), name_pattern);
+       name != std::sregex_iterator(); ++name) {
+    names.insert(std::regex_replace(name->str(1), std::regex(R"("")"), "\"") + name->str(2));
+  }
+  const std::ptrdiff_t count = std::ranges::count_if(standbys, [&](const auto& row) {
+    return names.contains("*") || names.contains(to_lower_case(std::get<0>(row)));
+  });
+  const std::string message = fmt::format(
+      "connected synchronous standbys: {}, required for a commit: {}", count, required_count);
+  if (count < required_count) {
+    return {Severity::kError, "store_replication", message + ", so no commit finishes"};
+  }
+  if (count == required_count) {
+    return {Severity::kWarning, "store_replication",
+            message + ", so the loss of one stops the store"};
+  }
+  return {Severity::kOk, "store_replication", message};
+}
+
 // Only reads, so it also works while commits wait for a standby.
 void check_postgres_server(SqlConnection& connection, const StoreOptions& options,
                            std::vector<Finding>& findings) {
   SqlTransaction transaction(connection);
-  const auto rows = transaction.execute<std::string, std::string, int, int, int>(
+  const auto standbys = transaction.execute<std::string>(
+      "SELECT application_name FROM pg_stat_replication WHERE application_name <> 'pg_basebackup'");
+  const auto rows = transaction.execute<std::string, std::string, int, int>(
       R"(SELECT current_setting('synchronous_standby_names'), current_setting('fsync'),
-                (SELECT count(*) FROM pg_stat_replication),
                 current_setting('max_connections')::BIGINT,
                 (SELECT sum(numbackends) FROM pg_stat_database))");
   if (rows.empty()) {
     findings.push_back({Severity::kError, "store_server", transaction.get_status().get_message()});
     return;
   }
-  const auto& [standby_names, fsync, standby_count, connection_limit, connection_count] = rows[0];
+  const auto& [standby_names, fsync, connection_limit, connection_count] = rows[0];
   if (standby_names.empty()) {
     const bool is_required = options.requires_synchronous_standby;
     findings.push_back(
@@ -28,14 +71,8 @@ void check_postgres_server(SqlConnection& connection, const StoreOptions& option
          fmt::format(
              "synchronous_standby_names is empty, and store.require_synchronous_standby is {}",
              is_required)});
-  } else if (standby_count == 0) {
-    findings.push_back(
-        {Severity::kError, "store_replication", "no standby is connected, so no commit finishes"});
   } else {
-    findings.push_back(
-        {standby_count == 1 ? Severity::kWarning : Severity::kOk, "store_replication",
-         standby_count == 1 ? "one standby is connected, and its loss stops the store"
-                            : fmt::format("{} standbys are connected", standby_count)});
+    findings.push_back(check_standbys(standby_names, standbys));
   }
   findings.push_back(
       {fsync == "on" ? Severity::kOk : Severity::kWarning, "store_fsync", "fsync is " + fsync});

@@ -26,6 +26,14 @@ struct Credentials {
   std::string session_token;
 };
 
+bool has_quotes_or_comment(std::string_view value) {
+  return (value.size() > 1 && (value.front() == '"' || value.front() == '\'') &&
+          value.back() == value.front()) ||
+         std::ranges::any_of(std::array{" #", " ;"}, [&](const char* marker) {
+           return value.find(marker) != std::string_view::npos;
+         });
+}
+
 // Reads one profile in the format of AWS's shared credentials file.
 Result<Credentials> read_credentials(const std::string& path) {
   const auto make_file_error = [&](std::string_view cause) {
@@ -52,6 +60,10 @@ Result<Credentials> read_credentials(const std::string& path) {
     *field->second = trim_text(line.substr(separator + 1));
     if (!std::ranges::all_of(*field->second, [](unsigned char c) { return std::isprint(c); })) {
       return make_file_error(fmt::format("has a non-printable character in {}", field->first));
+    }
+    if (has_quotes_or_comment(*field->second)) {
+      return make_file_error(
+          fmt::format("has quotes or a comment in the value of {}", field->first));
     }
   }
   if (credentials.access_key_id.empty() || credentials.secret_access_key.empty()) {

@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include "common/error.h"
+#include "common/text.h"
 #include "runtime/system/text_encoding.h"
 #include "store/sqlite_connection.h"
 #include "store/store_schema.h"
@@ -17,7 +18,10 @@ constexpr Duration kReconnectDelay = 200ms;
 Result<std::string> read_password(const std::string& path) {
   Result<std::string> password = read_file(path);
   if (password.is_ok()) {
-    password->erase(password->find_last_not_of("\r\n") + 1);
+    // Removes the last line's end, and blank lines after it. A space may belong to the password.
+    const std::size_t end =
+        password->find_first_of("\r\n", password->find_last_not_of(kWhitespace) + 1);
+    password->resize(std::min(end, password->size()));
   }
   if (!password.is_ok() || password->empty()) {
     return make_error(StatusCode::kUnavailable, "store.password_file: {}",
@@ -78,6 +82,14 @@ StoreConnector::Connection StoreConnector::find_primary() {
       return connection;
     }
     errors.push_back(connection.get_status().get_message());
+    const std::string& password = settings["password"];
+    if (!options_.password_file.empty() &&
+        (trim_text(password) != password || password.find('\n') != std::string::npos) &&
+        errors.back().find("password authentication failed") != std::string::npos) {
+      errors.back() +=
+          " (store.password_file has white space around the password, a byte order mark or a "
+          "second line)";
+    }
   }
   return make_error(StatusCode::kUnavailable, "{}", fmt::join(errors, "; "));
 }
