@@ -6,6 +6,7 @@ source tests/support/background_jobs.sh
 directory=$(mktemp -d)
 trap 'stop_background_jobs && rm -rf "$directory"' EXIT
 
+node tests/browser/sockets_test.mjs
 chrt --idle 0 scripts/build_client.sh wasm32 >"$directory/build.log" 2>&1 ||
   { cat "$directory/build.log" >&2 && exit 1; }
 scripts/play_in_browser.sh --port 0 >"$directory/url" 2>"$directory/server.log" &
