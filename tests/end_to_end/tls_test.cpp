@@ -107,7 +107,8 @@ TEST_F(TlsTest, DoctorRefusesAnExpiredCertificate) {
               exits_with(1, "api.certificate_file has expired"));
   EXPECT_THAT(run_command({kTestServer, "doctor", "--config", get_path("node.toml"),
                            "--client-certificate-file", get_path("expired.pem"),
-                           "--client-key-file", get_path("api.key")}),
+                           "--client-key-file", get_path("api.key"),
+                           fmt::format("--client-bind=127.0.0.1:{}", *ports.reserve_ports(1))}),
               exits_with(1, "client.certificate_file has expired"));
 }
 
