@@ -179,6 +179,41 @@ TEST_P(BroadcastTest, CordonedNodesServeTheEndOfTheirMatchBeforeTheyExit) {
   EXPECT_EQ(read_segment(1).outcome, Outcome::kEnded);
 }
 
+TEST_P(BroadcastTest, CordonedNodesServeTheSegmentsOfAnAbortedMatchBeforeTheyExit) {
+  start_match(10, 4);
+  cluster->run_for(3s);
+  const std::vector<ReplicaEndpoint> members = get_members(cluster->get_record("m").config);
+  for (const ReplicaEndpoint& member : members) {
+    cluster->find_node(member.worker.node).start_cordon();
+  }
+  call<AppliedTick>(AbortMatchRequest{"m"}, other_node_index);
+  cluster->run_for(10s);
+  EXPECT_EQ(read_segment(0).outcome, Outcome::kFound);
+  cluster->run_for(12s);
+  EXPECT_FALSE(cluster->find_node(members[0].worker.node).is_running());
+}
+
+TEST_P(BroadcastTest, EndsAfterAnAbortThatLeavesOneReplica) {
+  start_match(0);
+  cluster->run_for(5s);
+  const MatchConfig record = cluster->get_record("m").config;
+  get_primary_node().kill();
+  cluster->find_node(record.standbys.at(0).worker.node).kill();
+  cluster->run_for(20s);
+  ASSERT_EQ(cluster->get_record("m").config.phase, MatchPhase::kAborted);
+  EXPECT_EQ(read_segment(1).outcome, Outcome::kFound);
+  EXPECT_EQ(read_segment(2).outcome, Outcome::kEnded);
+}
+
+TEST_P(BroadcastTest, ExpiredBroadcastHasEndedAlthoughANodeOfItsMatchIsGone) {
+  start_match(0, 4);
+  const ReplicaEndpoint standby = cluster->get_record("m").config.standbys.at(0);
+  call<AppliedTick>(EndMatchRequest{"m"}, other_node_index);
+  cluster->find_node(standby.worker.node).kill();
+  cluster->run_for(kSegmentRetention + 10s);
+  EXPECT_EQ(read_segment(0).outcome, Outcome::kEnded);
+}
+
 TEST_P(BroadcastTest, NodeThatIsCutOffReportsNeitherAnEndNorAnExpiry) {
   start_match(0, 4);
   cluster->run_for(7s);
