@@ -16,9 +16,10 @@ namespace tickwire::test {
 class BroadcastCache {
  public:
   explicit BroadcastCache(const LocalCluster& cluster)
-      : nginx_("broadcast.conf", {{"/var/cache/nginx/tickwire", "DIRECTORY/cache"},
-                                  {R"((server 10\.[0-9.:]+;\s*)+)", list_servers(cluster)},
-                                  {"listen 8080", fmt::format("listen 127.0.0.1:{}", port_)}}) {}
+      : nginx_("broadcast.conf",
+               {{"/var/cache/nginx/tickwire", "DIRECTORY/cache"},
+                {R"((server 10\.[0-9.:]+ max_fails=0;\s*)+)", list_servers(cluster)},
+                {"listen 8080", fmt::format("listen 127.0.0.1:{}", port_)}}) {}
 
   [[nodiscard]] std::string get_url() const { return fmt::format("http://127.0.0.1:{}", port_); }
   [[nodiscard]] const NginxServer& get_nginx() const { return nginx_; }
@@ -27,7 +28,8 @@ class BroadcastCache {
   static std::string list_servers(const LocalCluster& cluster) {
     std::string text;
     for (const LocalNode& node : cluster.get_nodes()) {
-      text += fmt::format("server {};\n", node.api_url.substr(node.api_url.rfind('/') + 1));
+      text +=
+          fmt::format("server {} max_fails=0;\n", node.api_url.substr(node.api_url.rfind('/') + 1));
     }
     return text;
   }
