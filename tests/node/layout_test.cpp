@@ -182,7 +182,9 @@ TEST_F(LayoutTest, ZoneThatHasReturnedIsUsedAgainAtOnce) {
     cluster->run_for(1s);
     restart_stopped_nodes();
     cluster->run_for(5s);
-    EXPECT_FALSE(is_degraded()) << zone;
+    MatchConfig record = read_record();
+    record.witnesses.clear();
+    EXPECT_THAT(count_voters_by_zone(record), testing::SizeIs(kZoneCount)) << zone;
     kill_zone((zone + 1) % kZoneCount);
     expect_play_after(1s);
   }
