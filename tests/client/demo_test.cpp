@@ -7,6 +7,7 @@
 #include "runtime/system/system.h"
 #include "support/demo_recording.h"
 #include "support/player_network.h"
+#include "world/world_access.h"
 
 namespace tickwire::test {
 namespace {
@@ -90,6 +91,7 @@ TEST(DemoTest, ListenerGetsNoChangesOfPages) {
   World view(
       *WorldLayout::create(schema, std::vector<std::size_t>(schema->get_types().size(), 4), 2));
   const ObjectId id = view.spawn(type);
+  WorldAccess::canonicalize(view);
   DemoRecorder recorder;
   ASSERT_TRUE(recorder.start_recording().is_ok());
   recorder.add_view({.player = 0, .tick_rate = 60}, view, {});

@@ -228,6 +228,7 @@ TEST(PredictorPageTest, AvatarOfAnOmittedTypeHasItsArrayWithoutAnOwner) {
   view.set_viewer(0, {avatar});
   view.set(avatar, items.front(), 100);
   view.set(avatar, items.back(), 200);
+  WorldAccess::canonicalize(view);
   const ClientOptions options{.schema = schema};
   const InputPredictor predictor(options, {0, false, kTickRate}, view, {});
   EXPECT_EQ(predictor.get_world().get(avatar, items.front()), 100);
