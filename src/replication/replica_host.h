@@ -138,6 +138,9 @@ class ReplicaHost {
   // When the worker last received a valid datagram of a session of any match.
   virtual TimePoint get_client_receive_time() { return TimePoint::max(); }
   virtual Connectivity get_connectivity() { return {}; }
+  // True while this worker starts the processes of replacement standbys, which can delay its
+  // frames.
+  virtual bool is_starting_standbys() { return false; }
   // While this worker keeps stalling, it tolerates a peer's silence for this much longer.
   virtual Duration get_timeout_extension() { return {}; }
   // Each returns true if the worker's budget has room for a search for a standby, or for a

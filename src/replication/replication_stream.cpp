@@ -120,6 +120,9 @@ void ReplicationStream::send_stream_message(LogOffset offset, ByteSpan slice, By
   // Without `send_delay`, a standby would count the game's tick as path delay, and start its
   // schedule late after a takeover.
   const Duration send_delay = state_->host.measure_send_delay();
+  // A takeover for a delay that this worker expects would overload the other workers too.
+  const bool may_be_late = now < state_->transfer_end_time || state_->rank.is_behind ||
+                           state_->host.is_starting_standbys();
   const StreamMessage message{
       .term = term_,
       .sequence = is_last ? ++sequence_ : 0,
@@ -134,10 +137,8 @@ void ReplicationStream::send_stream_message(LogOffset offset, ByteSpan slice, By
       .match_time = now + send_delay - state_->start_time + min_round_trip_.value_or(0s) / 2,
       .schedule_version = state_->schedule_version,
       .requests_takeover = term_ != 0 && state_->requests_takeover,
-      .extra_timeout_ms = static_cast<std::uint16_t>((now < state_->transfer_end_time
-                                                          ? state_->options.failure_timeout
-                                                          : min_round_trip_.value_or(0s)) /
-                                                     1ms),
+      .extra_timeout_ms = static_cast<std::uint16_t>(
+          (may_be_late ? state_->options.failure_timeout : min_round_trip_.value_or(0s)) / 1ms),
       .successor_load_permille = state_->successor.get_load_permille(endpoint_.id)};
   state_->send(endpoint_, message, known_revision_);
   if (is_last && timed_sequence_ == 0) {

@@ -20,7 +20,7 @@ class MoveBudget {
 
  private:
   bool is_behind_ = false;
-  RateLimiter<20, 8> seedings_;
+  RateLimiter<20, 4> seedings_;
   RateLimiter<2, 1> seedings_while_behind_;
   RateLimiter<10, 8> handovers_;
 };

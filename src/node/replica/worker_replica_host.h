@@ -35,6 +35,9 @@ class WorkerReplicaHost : public ReplicaHost {
   }
   bool has_slow_probes() override { return worker_.peer_delay.is_suspected(); }
   bool has_local_queue() override { return worker_.peer_delay.has_queue(worker_.get_now()); }
+  bool is_starting_standbys() override {
+    return worker_.get_now() < worker_.standby_start_end_time;
+  }
   Duration get_timeout_extension() override {
     return worker_.stall_meter.get_timeout_extension(worker_.get_now());
   }

@@ -57,6 +57,8 @@ struct WorkerContext : ServiceContext {
   TimePoint snapshot_time = TimePoint::min();
   // The earliest time for the next checkpoint of any LogTrimmer.
   TimePoint next_trim_time = TimePoint::min();
+  // Until then, the start of a replacement standby may take CPU time from this worker.
+  TimePoint standby_start_end_time = TimePoint::min();
   // Set after a slow, failed game load on this worker. Placement prefers other workers until then.
   TimePoint load_failure_end_time = TimePoint::min();
 };

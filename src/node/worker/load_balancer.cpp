@@ -10,9 +10,11 @@ namespace {
 // everywhere, as after a failure.
 constexpr Duration kHighLoadDelay = 300ms;
 constexpr Duration kHandoverTimeout = 3s;
-// After a handover, a worker measures its costs for this long before it takes another primary. One
-// that has declined is asked again after about as long.
+// After a handover, a worker measures its costs for this long before it relies on them. One that
+// has declined is asked again after about as long.
 constexpr Duration kMeasurementTime = 1s;
+// The same for one with room for two matches, which has probably just accepted others.
+constexpr Duration kShortRetryDelay = 200ms;
 // The speed of a shared core varies for seconds at a time. This cooldown keeps a primary from
 // oscillating between two workers.
 constexpr Duration kAcceptCooldown = 10s;
@@ -179,7 +181,7 @@ std::optional<LoadBalancer::Candidate> LoadBalancer::select_candidate(bool is_at
           !successor.rank.is_behind && !retry_times_.contains(successor.endpoint.worker.id) &&
           (!best || rank < best_rank)) {
         best = {match->get_id(), successor.endpoint, get_moved_load(*match, costs, is_at_min_rate),
-                has_own_cost};
+                has_own_cost, load + moved_load <= std::min(plan_.max_successor_load, kMaxLoad)};
         best_rank = rank;
       }
     }
@@ -215,7 +217,8 @@ void LoadBalancer::send_offer(HandoverReason reason, const Candidate& candidate)
         transfer_ = {};
         // Back off only after an answer: an unanswered offer may have been lost in the local queue.
         if (is_accepted.is_ok()) {
-          retry_times_[candidate.standby.worker.id] = now + context_.draw_delay(kMeasurementTime);
+          retry_times_[candidate.standby.worker.id] =
+              now + context_.draw_delay(candidate.has_room ? kShortRetryDelay : kMeasurementTime);
         }
       });
 }
@@ -263,15 +266,16 @@ double LoadBalancer::estimate_offer_load(const OfferPrimaryRequest& offer) const
       is_sender_cpu_suspected(offer) ? 0 : offer.moved_load);
 }
 
-// The cost of the arrivals is only estimated, so they count again on top of the load that already
-// includes them. A trial of a match has no such estimate, and runs alone.
+// The cost of the arrivals is only estimated, so each counts one and a half times. The plan already
+// includes those that have become primaries. A trial of a match has no such estimate, and runs
+// alone.
 bool LoadBalancer::has_room_beside_arrivals(const OfferPrimaryRequest& offer) const {
   double load = plan_.admitted_load + estimate_offer_load(offer);
   for (const Arrival& arrival : arrivals_) {
     if (trial_replica_ids_.contains(arrival.transfer.replica_id)) {
       return false;
     }
-    load += (is_open(arrival.transfer) ? 2 : 1) * arrival.load;
+    load += (is_open(arrival.transfer) ? 1.5 : 0.5) * arrival.load;
   }
   return !is_sender_cpu_suspected(offer) && load <= std::min(offer.max_successor_load, kMaxLoad);
 }

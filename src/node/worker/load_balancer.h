@@ -48,6 +48,7 @@ class LoadBalancer {
     ReplicaEndpoint standby;
     double moved_load = 0;
     bool has_own_cost = false;  // `moved_load` is by the match's step time, not the worker's mean.
+    bool has_room = false;      // By its rank, the standby's worker could take two such matches.
   };
   // A handover that this worker has offered or accepted, by its own replica of the match.
   struct Transfer {

@@ -14,6 +14,8 @@ constexpr std::ptrdiff_t kMaxUncalibratedPrimaryCount = 2;
 // A slow machine ranks behind every worker that is not overloaded.
 constexpr double kSlowMachineScore = 100;
 constexpr Duration kCalibrationTimeout = 1500ms;
+// A new standby's fork, checkpoint and catch-up compete with the worker for about this long.
+constexpr Duration kStandbyStartDuration = 250ms;
 // A task that has waited for this and one tick of another match runs before pending encodes.
 constexpr Duration kMaxTaskLateness = 2ms;
 // A due load update waits this long for a tick or a frame to wake the worker.
@@ -210,6 +212,9 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
     await_creation(match, respond);
   } else {
     match.load_game();
+    if (!replica.is_new_match) {
+      context_.standby_start_end_time = context_.get_now() + kStandbyStartDuration;
+    }
     capacity_.update_demand();
     respond({.outcome = Outcome::kHosted, .replica_id = match.get_id()});
   }
