@@ -36,7 +36,10 @@ struct RunTickRequest {
   ByteSpan frame;  // Encoded. Its outputs are ignored, except `first_event`.
   bool is_primary = false;
   bool needs_saved_state = false;
-  TICKWIRE_FIELDS(frame, is_primary, needs_saved_state)
+  // No client gets a snapshot of this tick, unless it is the last, so no custom relevance rule
+  // runs.
+  bool skips_selection = false;
+  TICKWIRE_FIELDS(frame, is_primary, needs_saved_state, skips_selection)
 };
 
 // Answered with the output of Game::save.
@@ -93,9 +96,10 @@ struct GameTraits {
 // The results of a custom relevance rule for one world.
 struct Selection {
   ViewerMask viewers{};
-  Bytes masks;        // The words of an ObjectMask for each of `viewers`, in order.
-  std::string error;  // The first exception of the rule. `viewers` lacks those that caused one.
-  TICKWIRE_FIELDS(viewers, masks, error)
+  Bytes masks;          // The words of an ObjectMask for each of `viewers`, in order.
+  std::string error;    // The first exception of the rule. `viewers` lacks those that caused one.
+  Duration duration{};  // Of the rule's calls.
+  TICKWIRE_FIELDS(viewers, masks, error, duration)
 };
 
 // What a game has done in one tick.

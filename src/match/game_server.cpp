@@ -83,7 +83,8 @@ Status GameServer::serve(const RunTickRequest& request) {
   TICKWIRE_RETURN_IF_ERROR(decode_frame(request.frame, frame_));
   TICKWIRE_RETURN_IF_ERROR(simulation_->run_tick(frame_, request.is_primary));
   ViewerMask viewers{};
-  if (mask_ && request.is_primary) {
+  if (mask_ && request.is_primary &&
+      (!request.skips_selection || simulation_->get_outputs().is_last)) {
     viewers = state_->seats.select_occupied_seats(frame_.tick);
   }
   write_outputs(request.needs_saved_state, viewers);
@@ -143,6 +144,7 @@ void GameServer::select_objects(const World& world, const ViewerMask& viewers) {
   selection_.viewers = {};
   selection_.masks.clear();
   selection_.error.clear();
+  const TimePoint start_time = mask_ ? read_clock_() : TimePoint();
   ViewerMask sources{};
   for (PlayerIndex viewer = 0; mask_ && viewer < world.get_layout().viewer_capacity; ++viewer) {
     if (has_viewer(viewers, viewer)) {
@@ -165,6 +167,7 @@ void GameServer::select_objects(const World& world, const ViewerMask& viewers) {
       selection_.error = status.get_message();
     }
   }
+  selection_.duration = mask_ ? read_clock_() - start_time : Duration();
 }
 
 }  // namespace tickwire

@@ -23,6 +23,8 @@ class GameServer {
   void set_level_load_starter(LevelLoadStarter starter) {
     level_load_starter_ = std::move(starter);
   }
+  // Times the custom relevance rule. Without a clock, its duration is zero.
+  void set_clock(std::function<TimePoint()> read_clock) { read_clock_ = std::move(read_clock); }
   // Adds a message to the response that is being made, for a call that has no TickContext.
   void add_log_message(LogLevel level, std::string_view text);
 
@@ -49,6 +51,7 @@ class GameServer {
   std::atomic<PlayerIndex>& executing_player_;
   FaultHook fault_hook_;
   LevelLoadStarter level_load_starter_;
+  std::function<TimePoint()> read_clock_ = [] { return TimePoint(); };
   std::optional<MatchState> state_;  // Without events, commands and hashes.
   std::optional<Simulation> simulation_;
   std::optional<ObjectMask> mask_;  // Only with a custom relevance rule.

@@ -137,5 +137,30 @@ TEST_F(BusyClusterTest, WorkersThatFallBehindSendTheMinimumRate) {
   EXPECT_THAT(count_views(3s), Each(Ge(3 * 20U - 1)));
 }
 
+class CountingRule final : public RelevanceRule {
+ public:
+  void select_objects(const World& /*world*/, PlayerIndex /*viewer*/,
+                      ObjectMask& /*mask*/) const override {
+    ++call_count;
+  }
+
+  mutable std::size_t call_count = 0;
+};
+
+TEST_F(BusyClusterTest, CustomRelevanceRuleRunsOnlyAtTheSnapshotRate) {
+  const auto rule = std::make_shared<CountingRule>();
+  game.create_match = [rule, create_setup = game.create_match](const MatchInfo& info) {
+    Result<MatchSetup> setup = create_setup(info);
+    setup->relevance = rule;
+    return setup;
+  };
+  ASSERT_NO_FATAL_FAILURE(start_matches(3, {}, 1, 4));
+  set_conditions_of_all_nodes({.extra_tick_cost = 15ms});
+  cluster->run_for(4s);
+  rule->call_count = 0;
+  EXPECT_THAT(count_views(3s), Each(Ge(3 * 20U - 1)));
+  EXPECT_LE(rule->call_count, 4 * 3 * 22U);
+}
+
 }  // namespace
 }  // namespace tickwire::test

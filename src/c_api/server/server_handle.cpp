@@ -6,6 +6,7 @@
 #include "client/schema_file.h"
 #include "match/game_exception.h"
 #include "runtime/game/viewer_masks.h"
+#include "runtime/system/system.h"
 #include "test_support/fault_commands.h"
 
 using namespace tickwire;
@@ -190,6 +191,7 @@ tw_server::tw_server(EngineChannel engine_channel)
       game(make_game_definition(channel.file)),
       schema_file(encode_schema_file(*game.schema)),
       game_server(game, channel.connection.get_memory().executing_player) {
+  game_server.set_clock(read_monotonic_clock);
   game_server.set_level_load_starter(
       [this](const std::string& name, const std::function<LoadedLevel()>& /*load*/) {
         return start_level_load(*this, name);

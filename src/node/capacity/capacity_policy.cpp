@@ -127,7 +127,7 @@ void plan_handover(const CapacityInput& input, CapacityPlan& plan) {
     plan.handover_reason = HandoverReason::kOverload;
   } else if (input.is_slow) {
     plan.handover_reason = HandoverReason::kSlowMachine;
-  } else if (plan.load > kHandoverLoad || min_rate_load > kRampStartLoad) {
+  } else if (plan.load > kHandoverLoad || min_rate_load + kMinReserve > kRampStartLoad) {
     plan.handover_reason = HandoverReason::kHighLoad;
     plan.max_successor_load = std::max(std::min(plan.load, kMaxLoad) - kMinHandoverGain,
                                        plan.load * kMaxSuccessorLoadRatio);

@@ -255,7 +255,7 @@ TaskWork ActiveStage::finish_tick() {
   const Duration concurrent_time = game_.get_concurrent_time();
   replica_.set_tick_running(false);
   abort_on_error(pipeline_.finish_tick());
-  return {Activity::kPrimaryTick, 1, concurrent_time};
+  return {Activity::kPrimaryTick, 1, concurrent_time, game_.get_selection_time()};
 }
 
 void ActiveStage::abort_on_error(const Status& status) {

@@ -206,6 +206,8 @@ void MatchGame::start_request() {
 
 void MatchGame::start_tick(const RunTickRequest& request) {
   call_ = Call::kTick;
+  skips_selection_ = request.skips_selection;
+  selection_time_ = {};
   instance_->start_request(request);
 }
 
@@ -224,7 +226,10 @@ Status MatchGame::finish_tick(const std::function<Status(TickOutputs&)>& step) {
   if (!status.is_ok()) {
     match_.set_error(status);
     discard_used_instance();
+  } else if (skips_selection_ && !outputs.frame.is_last) {
+    sessions_.skip_snapshots();
   } else if (has_custom_rule()) {
+    selection_time_ = outputs.selection.duration;
     relevance_->set_newest(match_.get_tick(), outputs.selection);
   }
   needs_saved_state_ &= !match_.has_saved_state();

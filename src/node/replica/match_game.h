@@ -72,6 +72,9 @@ class MatchGame {
   [[nodiscard]] bool is_restoring() const { return call_ == Call::kRestore; }
   [[nodiscard]] bool is_busy() const { return call_ != Call::kNone; }
   [[nodiscard]] bool is_ready() const { return is_current() && !is_busy() && !has_due_request(); }
+  [[nodiscard]] bool has_custom_rule() const { return match_.get_relevance_rule() == relevance_; }
+  // The part of the last tick that the custom relevance rule has taken.
+  [[nodiscard]] Duration get_selection_time() const { return selection_time_; }
 
  private:
   enum class Call : std::uint8_t {
@@ -95,13 +98,14 @@ class MatchGame {
   [[nodiscard]] bool needs_save_request() const {
     return needs_saved_state_ && !is_unused_ && !match_.has_saved_state();
   }
-  [[nodiscard]] bool has_custom_rule() const { return match_.get_relevance_rule() == relevance_; }
 
   WorkerContext& context_;
   Match& match_;
   MatchSessions& sessions_;
   std::function<void()> handle_activity_;
   std::unique_ptr<GameInstance> instance_;
+  bool skips_selection_ = false;  // Of the last RunTickRequest.
+  Duration selection_time_{};
   bool is_unused_ = false;
   Call call_ = Call::kNone;
   TimePoint heartbeat_time_ = kNever;  // When the next one is due, if the instance is unused.

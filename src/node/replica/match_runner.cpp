@@ -107,7 +107,9 @@ void MatchRunner::start_frame(Term term, bool is_catching_up, std::span<const Ga
   bytes.clear();
   encode_frame(frame, bytes);
   const TimePoint start_time = context_.io.read_clock();
-  game_.start_tick({bytes, /*is_primary=*/true, match_->needs_saved_state(frame)});
+  game_.start_tick({bytes, /*is_primary=*/true, match_->needs_saved_state(frame),
+                    /*skips_selection=*/game_.has_custom_rule() &&
+                        !sessions_.may_next_tick_have_snapshots(context_.get_now())});
   start_duration_ = context_.io.read_clock() - start_time;
   if (!game_.has_tick_outputs()) {
     started_frame_ = frame;

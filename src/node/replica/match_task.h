@@ -30,6 +30,8 @@ struct TaskWork {
   Activity activity{};
   std::size_t unit_count = 0;
   Duration concurrent_time{};  // See GameInstance::get_concurrent_time.
+  // The part of a primary's tick that is a cost of snapshots, because their rate changes it.
+  Duration selection_time{};
 };
 
 }  // namespace tickwire

@@ -4,6 +4,7 @@
 
 #include "node/sessions/save_history.h"
 #include "node/sessions/session_hints.h"
+#include "node/sessions/snapshot_credit.h"
 #include "node/sessions/update_queue.h"
 
 namespace tickwire {
@@ -107,6 +108,7 @@ class MatchSessions::Implementation {
   TickHistory history;
   SessionTable table;
   std::optional<UpdateQueue> updates;  // On a primary.
+  SnapshotCredit snapshot_credit;
   SaveHistory save_history{context.count_ticks(kMaxEventBacklogAge)};
   Tick saved_tick = 0;
   Bytes hints;  // A standby reads them only when it is promoted.
@@ -175,6 +177,10 @@ void MatchSessions::record_tick(TimePoint now) {
 }
 
 Result<std::size_t> MatchSessions::encode_snapshots(TimePoint now) {
+  if (const SessionContext& context = implementation_->context;
+      context.unselected_tick != context.match.get_tick()) {
+    implementation_->snapshot_credit.record_encode();
+  }
   std::optional<UpdateQueue>& updates = implementation_->updates;
   return updates ? updates->encode_tick(now) : Result<std::size_t>(0);
 }
@@ -255,6 +261,14 @@ void MatchSessions::set_snapshot_rate_limit(int snapshots_per_second) {
   SessionContext& context = implementation_->context;
   context.snapshot_rate_limit =
       std::clamp(snapshots_per_second, kMinSnapshotRate, context.tick_rate);
+}
+
+bool MatchSessions::may_next_tick_have_snapshots(TimePoint now) {
+  return implementation_->snapshot_credit.poll_next_tick(implementation_->context, now);
+}
+
+void MatchSessions::skip_snapshots() {
+  implementation_->context.unselected_tick = implementation_->context.match.get_tick();
 }
 
 void MatchSessions::refuse_join(const SessionIdentity& identity, DisconnectReason reason) {

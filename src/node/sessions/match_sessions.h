@@ -75,6 +75,10 @@ class MatchSessions {
 
   // Limits each client to `snapshots_per_second`, which is raised to 20 if it is lower.
   void set_snapshot_rate_limit(int snapshots_per_second);
+  // Call before a primary's tick. Returns false if that limit leaves it without snapshots.
+  bool may_next_tick_have_snapshots(TimePoint now);
+  // The custom relevance rule has not run for the newest tick, so no client gets its snapshot.
+  void skip_snapshots();
 
   // For a join that the caller has removed from a frame: its client gets `reason`.
   void refuse_join(const SessionIdentity& identity, DisconnectReason reason);

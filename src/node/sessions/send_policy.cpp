@@ -191,7 +191,8 @@ EventPlan SendPolicy::plan_final_events(const LinkState& link) {
 void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link,
                                Tick scheduled_tick, SendPlan& plan) {
   const Tick tick = context_.match.get_tick();
-  if (sent_tick_ == tick || baseline_ >= tick || link.flow == LinkFlow::kDown) {
+  if (sent_tick_ == tick || baseline_ >= tick || link.flow == LinkFlow::kDown ||
+      context_.unselected_tick == tick) {
     return;
   }
   if (std::exchange(max_shard_size_, link.max_shard_size) > link.max_shard_size) {
@@ -433,11 +434,8 @@ bool SendPolicy::is_snapshot_due(const LinkState& link) const {
   if (!sent_tick_) {
     return true;
   }
-  // Each slot of time has one snapshot.
-  const auto get_slot = [&](Tick slot_tick) {
-    return (slot_tick + context_.rate_phase) * context_.snapshot_rate_limit / context_.tick_rate;
-  };
-  return (!context_.is_shedding() || get_slot(sent_scheduled_tick_) != get_slot(scheduled_tick_)) &&
+  return (!context_.is_shedding() ||
+          context_.get_slot(sent_scheduled_tick_) != context_.get_slot(scheduled_tick_)) &&
          scheduled_tick_ - sent_scheduled_tick_ >= context_.count_ticks(get_min_interval(link));
 }
 

@@ -31,6 +31,10 @@ struct SessionContext {
   [[nodiscard]] Tick get_scheduled_tick(TimePoint now) const {
     return std::max(match.get_tick(), count_ticks(std::max(now - start_time, Duration::zero())));
   }
+  // Under the rate limit, each slot of time has one snapshot.
+  [[nodiscard]] Tick get_slot(Tick scheduled_tick) const {
+    return (scheduled_tick + rate_phase) * snapshot_rate_limit / tick_rate;
+  }
   [[nodiscard]] ConnectReply make_connect_reply() const {
     return {.replicas = replicas, .sender = replica_id, .term = term};
   }
@@ -49,6 +53,8 @@ struct SessionContext {
   // Added to a tick to select those that a rate limit skips. A match's clients skip the same ticks,
   // which then need no encoding at all, and the primaries of a worker take turns.
   Tick rate_phase = 0;
+  // The last tick for which the custom relevance rule has not run. It has no snapshots.
+  std::optional<Tick> unselected_tick;
   ReplicaList replicas;
   std::uint16_t replica_list_hash = 0;
   Tick replicated_tick = 0;

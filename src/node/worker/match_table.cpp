@@ -395,8 +395,11 @@ void MatchTable::finish_task_measurement() {
   if (const std::optional<TaskWork> work = std::exchange(unmeasured_work_, std::nullopt)) {
     const Duration duration = context_.get_now() - task_start_time_;
     context_.last_task_duration = duration;
-    get_cost_model().record_activity(work->activity, duration + work->concurrent_time,
-                                     work->unit_count);
+    const Duration cost = duration + work->concurrent_time;
+    // The game's process reports this time, so it is not trusted.
+    const Duration selection_cost = std::clamp(work->selection_time, Duration::zero(), cost);
+    get_cost_model().record_activity(work->activity, cost - selection_cost, work->unit_count);
+    get_cost_model().record_activity(Activity::kSnapshots, selection_cost, 0);
     get_cost_model().record_busy_time(work->concurrent_time);
     capacity_.get_prober().record_match_work(duration);
     if (work->activity != Activity::kSnapshots) {

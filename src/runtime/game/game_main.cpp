@@ -10,6 +10,7 @@
 #include "runtime/game/game_priority.h"
 #include "runtime/system/background_threads.h"
 #include "runtime/system/detached_thread.h"
+#include "runtime/system/system.h"
 
 namespace tickwire {
 namespace {
@@ -74,6 +75,7 @@ void serve_game(const GameDefinition& game, WorkerConnection& connection,
   }
   GameServer server(game, connection.get_memory().executing_player);
   server.set_level_load_starter(start_level_load);
+  server.set_clock(read_monotonic_clock);
   for (auto request = connection.wait_for_request(); request.is_ok();
        request = connection.wait_for_request()) {
     if (!*request) {
