@@ -134,12 +134,7 @@ MovePlan Handover::update_plan(TimePoint now) {
   }
   const std::span standbys(observations.data(), count);
   OutcomeMonitor& monitor = state_.outcome_monitor;
-  const Attribution attribution = attribute_outcome(observe_outcome(now), standbys);
-  monitor.record_attribution(attribution, now);
-  // Without confirmation, the cause may be one that all matches and workers share.
-  const bool is_suspected = monitor.get_lasting_suspect() == Suspect::kPrimary;
-  is_move_allowed_ = is_suspected && (is_move_allowed_ || attribution.is_confirmed ||
-                                      state_.host.try_start_handover());
+  monitor.record_attribution(attribute_outcome(observe_outcome(now), standbys), now);
   // The first frame carries the eviction after a crash.
   if (const LogPosition last = state_.log.get_last_position();
       last.tick == inherited_tick_ && !last.is_final && !state_.is_diverged &&
@@ -147,8 +142,7 @@ MovePlan Handover::update_plan(TimePoint now) {
     return {.replaces_standby = monitor.get_lasting_suspect() == Suspect::kStandby};
   }
   return plan_move({.fault = poll_fault(now),
-                    .suspect = is_suspected && !is_move_allowed_ ? Suspect::kNone
-                                                                 : monitor.get_lasting_suspect(),
+                    .suspect = monitor.get_lasting_suspect(),
                     .request = now < request_.deadline ? std::optional(request_) : std::nullopt,
                     .standbys = standbys});
 }

@@ -55,8 +55,7 @@ class Handover {
   TimePoint reason_since_ = kNever;
   TimePoint takeover_allowed_since_ = kNever;
   bool needs_takeover_ = false;
-  bool is_move_allowed_ = false;  // By the worker's budget, for the current suspicion.
-  TimePoint start_time_;          // This and the next two are set at the start of a handover.
+  TimePoint start_time_;  // This and the next two are set at the start of a handover.
   HandoverReason reason_{};
   bool is_deferrable_ = false;
   TimePoint next_measurement_time_ = TimePoint::min();  // Of the voters' round trip.

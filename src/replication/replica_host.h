@@ -143,10 +143,9 @@ class ReplicaHost {
   virtual bool is_starting_standbys() { return false; }
   // While this worker keeps stalling, it tolerates a peer's silence for this much longer.
   virtual Duration get_timeout_extension() { return {}; }
-  // Each returns true if the worker's budget has room for a search for a standby, or for a
-  // handover, that could wait. Otherwise the replica asks again later.
+  // Returns true if the worker's budget has room for a search for a standby that could wait.
+  // Otherwise the replica asks again later.
   virtual bool try_start_seeding() { return true; }
-  virtual bool try_start_handover() { return true; }
 
   virtual void report_event(ReplicaEventKind kind, std::string_view detail) = 0;
   // A kReconfigurationStarted event for a proposal, as opposed to a seeding.

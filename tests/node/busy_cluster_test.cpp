@@ -123,6 +123,13 @@ TEST_F(BusyClusterTest, StallOfAllNodesMovesFewMatches) {
   EXPECT_EQ(count_events(NodeEventKind::kScheduleReset), 0);
 }
 
+TEST_F(BusyClusterTest, AllMatchesLeaveAWorkerAtOnceThatCannotSendToClients) {
+  ASSERT_NO_FATAL_FAILURE(start_matches(3, {.match_tick = 10us}, 90, 1));
+  cluster->get_node(0).set_conditions({.blocks_client_output = true});
+  cluster->run_for(1500ms);
+  EXPECT_THAT(count_views(200ms), Each(Ge(1U)));
+}
+
 TEST_F(BusyClusterTest, PrimaryThatRunsHalfOfItsTicksSendsTheMinimumRate) {
   ASSERT_NO_FATAL_FAILURE(start_matches(3, {}, 1, 4));
   set_conditions_of_all_nodes({.extra_tick_cost = 30ms});

@@ -42,10 +42,7 @@ class WorkerReplicaHost : public ReplicaHost {
     return worker_.stall_meter.get_timeout_extension(worker_.get_now());
   }
   bool try_start_seeding() override {
-    return worker_.move_budget.try_start_seeding(worker_.get_now());
-  }
-  bool try_start_handover() override {
-    return worker_.move_budget.try_start_handover(worker_.get_now());
+    return worker_.seeding_budget.try_acquire(worker_.get_now());
   }
   WallTime get_wall_time() override { return worker_.io.get_wall_time(); }
   Duration measure_send_delay() override { return worker_.io.read_clock() - worker_.get_now(); }

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "match/game_protocol.h"
-#include "node/capacity/move_budget.h"
 #include "node/capacity/peer_delay.h"
+#include "node/capacity/seeding_budget.h"
 #include "node/capacity/stall_meter.h"
 #include "node/services/background_dispatcher.h"
 #include "node/services/commit_pacer.h"
@@ -38,7 +38,7 @@ struct WorkerContext : ServiceContext {
   CommitPacer commit_pacer;
   PeerDelay peer_delay;
   StallMeter stall_meter{options.failure_timeout};
-  MoveBudget move_budget;
+  SeedingBudget seeding_budget;
   bool has_tick_backlog = false;  // The running tick should skip its snapshots.
   // An upper bound for the time that a datagram has waited to be read.
   Duration last_task_duration{};

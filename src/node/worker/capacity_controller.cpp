@@ -65,7 +65,7 @@ void CapacityController::update() {
   update_demand();
   balancer_.update();
   const StandbyRank rank = get_rank();
-  context_.move_budget.set_behind(rank.is_behind);
+  context_.seeding_budget.set_behind(rank.is_behind);
   for (const auto& match : matches_) {
     match->set_rank(rank);
   }

@@ -23,6 +23,8 @@ constexpr Duration kAcceptCooldown = 10s;
 constexpr Duration kFullWorkerCooldown = 30s;
 // Neither cooldown applies up to this load, which leaves room for that variation.
 constexpr double kMaxIdleLoad = 0.6;
+// A match that has just been accepted may cost this multiple of its estimate.
+constexpr double kArrivalMargin = 1.25;
 // In one kMeasurementTime, a worker searches standbys for matches with about this load.
 constexpr double kMaxSearchedLoad = 0.15;
 // An overloaded sender whose cost of a match exceeds the receiver's by this factor may have a slow
@@ -70,7 +72,8 @@ LoadBalancer::LoadBalancer(WorkerContext& context, const HostedMatches& matches,
         if (is_accepted) {
           arrivals_.push_back({{offer.standby_id, ReplicaRole::kStandby,
                                 context_.get_now() + kPeerCallTimeout + kHandoverTimeout},
-                               estimate_offer_load(offer),
+                               estimate_full_rate_load(offer),
+                               plan_.admitted_load,
                                context_.get_now() + kMeasurementTime});
           if (is_sender_cpu_suspected(offer)) {
             trial_replica_ids_.insert(offer.standby_id);
@@ -266,18 +269,27 @@ double LoadBalancer::estimate_offer_load(const OfferPrimaryRequest& offer) const
       is_sender_cpu_suspected(offer) ? 0 : offer.moved_load);
 }
 
-// The cost of the arrivals is only estimated, so each counts one and a half times. The plan already
-// includes those that have become primaries. A trial of a match has no such estimate, and runs
-// alone.
+// For an offer at the minimum rate this is an upper bound, as if only snapshots had a cost.
+double LoadBalancer::estimate_full_rate_load(const OfferPrimaryRequest& offer) const {
+  const double tick_rate = find_replica(matches_, offer.standby_id)->get_spec().tick_rate;
+  return estimate_offer_load(offer) * (offer.is_at_min_rate ? tick_rate / kMinSnapshotRate : 1);
+}
+
+// The plan may still price the arrivals by default costs, and their own estimates get a margin. A
+// trial of a match has no such estimate, and runs alone. Requires an arrival.
 bool LoadBalancer::has_room_beside_arrivals(const OfferPrimaryRequest& offer) const {
-  double load = plan_.admitted_load + estimate_offer_load(offer);
+  double planned_load = plan_.admitted_load;
+  double estimated_load = arrivals_.front().previous_load;
   for (const Arrival& arrival : arrivals_) {
     if (trial_replica_ids_.contains(arrival.transfer.replica_id)) {
       return false;
     }
-    load += (is_open(arrival.transfer) ? 1.5 : 0.5) * arrival.load;
+    planned_load += is_open(arrival.transfer) ? arrival.load : 0;
+    estimated_load += kArrivalMargin * arrival.load;
   }
-  return !is_sender_cpu_suspected(offer) && load <= std::min(offer.max_successor_load, kMaxLoad);
+  return !is_sender_cpu_suspected(offer) &&
+         std::max(planned_load, estimated_load) + estimate_full_rate_load(offer) <=
+             std::min(offer.max_successor_load, kMaxLoad);
 }
 
 // Only a handover can tell a slow CPU from a costly match. A sender's only match is therefore

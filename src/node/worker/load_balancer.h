@@ -59,7 +59,8 @@ class LoadBalancer {
   // An accepted offer, until the worker has measured its costs with that match.
   struct Arrival {
     Transfer transfer;
-    double load = 0;
+    double load = 0;           // At the full rate.
+    double previous_load = 0;  // Of the worker, when it accepted.
     TimePoint measurement_end_time;
   };
 
@@ -70,6 +71,7 @@ class LoadBalancer {
   [[nodiscard]] bool is_sender_cpu_suspected(const OfferPrimaryRequest& offer) const;
   [[nodiscard]] double estimate_moved_load(const HostedMatch& match, bool is_at_min_rate) const;
   [[nodiscard]] double estimate_offer_load(const OfferPrimaryRequest& offer) const;
+  [[nodiscard]] double estimate_full_rate_load(const OfferPrimaryRequest& offer) const;
   [[nodiscard]] bool has_room_beside_arrivals(const OfferPrimaryRequest& offer) const;
   [[nodiscard]] bool is_open(const Transfer& transfer) const;
 
