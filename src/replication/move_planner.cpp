@@ -58,10 +58,11 @@ Attribution attribute_outcome(const OutcomeObservation& outcome,
   if (has_one_standby && is_late && standbys.front().health.rank.is_slow && !outcome.is_slow) {
     return {Suspect::kStandby, /*is_confirmed=*/true};
   }
-  // Late workers explain both symptoms, and a move would only add to their work. The balancer
-  // moves matches to a worker that has room.
+  // This worker, or standbys that delay the release, explain the probes, and a move would only add
+  // to their work. The balancer moves matches to a worker that has room.
   if (outcome.receives_clients &&
-      (outcome.is_behind || (!standbys.empty() && std::ranges::all_of(standbys, is_behind)))) {
+      (outcome.is_behind ||
+       (is_late && !standbys.empty() && std::ranges::all_of(standbys, is_behind)))) {
     return {has_one_standby && !outcome.is_behind && outcome.release_delay >= outcome.stall_timeout
                 ? Suspect::kStandby
                 : Suspect::kNone};

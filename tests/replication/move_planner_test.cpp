@@ -66,6 +66,8 @@ TEST_F(MovePlannerTest, LateWorkersMakeNoPrimaryASuspectThatReceivesClients) {
   standbys[0].health.rank.is_behind = true;
   EXPECT_EQ(get_attribution(), std::pair(Suspect::kPrimary, true));
   standbys[1].health.rank.is_behind = true;
+  EXPECT_EQ(get_attribution(), std::pair(Suspect::kPrimary, true));
+  outcome.release_delay = 60ms;
   EXPECT_EQ(get_attribution(), kNoSuspect);
   outcome.receives_clients = false;
   EXPECT_EQ(get_attribution(), std::pair(Suspect::kPrimary, true));

@@ -95,8 +95,8 @@ TEST(DivergenceKnownIssueTest, PlayResumesIfThePrimaryFailsWhileItsStandbysLoadA
   expect_known_scenario_failure(read_open_fault("sweep_9521567"), kLateResume, 20);
 }
 
-TEST(OverloadKnownIssueTest, HeavyGameAtTheMinimumTickRateKeepsTheMinimumSnapshotRate) {
-  expect_known_scenario_failure(read_open_fault("sweep_9520056"), kLowRate);
+TEST(OverloadScenarioTest, HeavyGameAtTheMinimumTickRateKeepsTheMinimumSnapshotRate) {
+  expect_no_failure(read_open_fault("sweep_9520056"), kLowRate);
 }
 
 TEST(SweepSeedTest, ClientWithADownlinkCapResumesAfterItsPrimaryIsThrottled) {
@@ -188,7 +188,7 @@ TEST(SlowMachineKnownIssueTest, DelayOfAllMachinesMovesNoMatch) {
                       .targets = {FaultTarget::kAllNodes},
                       .delay_ms = 40}};
   scenario.bounds = {{.key = "primary_change_count", .max = 0}};
-  expect_known_scenario_failure(scenario, "primary_change_count is ", 20);
+  expect_known_scenario_failure(scenario, "primary_change_count is ");
 }
 
 TEST(StoreOutageTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage) {

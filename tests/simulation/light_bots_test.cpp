@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <map>
+
 #include "arena/bot.h"
 #include "arena/game.h"
 #include "scenario/report/report.h"
@@ -19,24 +21,20 @@ link = [{ rtt_ms = [40, 200] }]
 fault = [{ at_s = 3, action = "kill", target = "primary" }]
 )";
 
-Report simulate_with_light_share(const std::string& share) {
+Report simulate_with_light_share(const std::string& share, std::uint64_t seed) {
   const Application application{.game = arena::make_game_definition(),
                                 .create_bot = arena::create_bot};
-  const Scenario scenario = *parse_scenario(kScenario, "light.toml", application.game.parameters,
-                                            std::vector{"players.light_share=" + share});
+  Scenario scenario = *parse_scenario(kScenario, "light.toml", application.game.parameters,
+                                      std::vector{"players.light_share=" + share});
+  scenario.seed = seed;
   const SimulationResult result = simulate_scenario(scenario, application);
   return build_report(scenario, RunMode::kSimulated, result.record, result.check_result);
 }
 
-TEST(LightBotsTest, CauseTheTrafficOfFullBotsThroughLossAndAFailover) {
-  const Report full = simulate_with_light_share("0");
-  const Report light = simulate_with_light_share("1");
+void expect_same_checks(const Report& full, const Report& light) {
   EXPECT_EQ(light["passed"], true) << light["failures"];
   EXPECT_EQ(light["primary_change_count"], 1);
   EXPECT_EQ(light["empty_baseline_count"], full["empty_baseline_count"]);
-  for (const char* key : {"downlink_kbit_s", "uplink_kbit_s", "snapshot_rate_hz", "view_lag_ms"}) {
-    EXPECT_NEAR(light[key]["mean"].get<double>() / full[key]["mean"].get<double>(), 1, 0.03) << key;
-  }
   // Each bot decodes only its first second, but all its inputs and events are checked.
   EXPECT_EQ(full["unchecked"]["snapshots"], 0);
   EXPECT_NEAR(light["checked"]["snapshots"].get<double>(), 8 * 60, 40);
@@ -44,6 +42,24 @@ TEST(LightBotsTest, CauseTheTrafficOfFullBotsThroughLossAndAFailover) {
   EXPECT_GT(light["checked"]["inputs"], 8 * 60 * 10);
   EXPECT_EQ(light["unchecked"]["inputs"], 0);
   EXPECT_EQ(light["unchecked"]["events"], 0);
+}
+
+// The bots play differently, so the downlink of a single seed differs by up to 5%.
+TEST(LightBotsTest, CauseTheTrafficOfFullBotsThroughLossAndAFailover) {
+  constexpr std::uint64_t kSeedCount = 6;
+  std::map<std::string, double> mean_ratios;
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    const Report full = simulate_with_light_share("0", seed);
+    const Report light = simulate_with_light_share("1", seed);
+    expect_same_checks(full, light);
+    for (const char* key :
+         {"downlink_kbit_s", "uplink_kbit_s", "snapshot_rate_hz", "view_lag_ms"}) {
+      mean_ratios[key] +=
+          light[key]["mean"].get<double>() / full[key]["mean"].get<double>() / kSeedCount;
+    }
+  }
+  EXPECT_THAT(mean_ratios, testing::Each(testing::Pair(testing::_, testing::DoubleNear(1, 0.03))));
 }
 
 }  // namespace
