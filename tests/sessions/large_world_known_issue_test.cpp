@@ -1,0 +1,124 @@
+// Worlds of many unchanging objects, which a client gets again although it has them.
+#include "sessions/session_checks.h"
+#include "support/known_failure.h"
+
+namespace tickwire::test {
+namespace {
+
+// The balls have random positions and do not move.
+class StaticGame : public TestGame {
+ public:
+  using TestGame::TestGame;
+
+  void start(TickContext& context) override {
+    TestGame::start(context);
+    World& world = context.get_world();
+    const TestSchema& schema = get_test_schema();
+    world.for_each(schema.ball, [&](ObjectId ball) {
+      world.set(ball, schema.ball_x, context.get_random().draw_int(0, 1 << 30));
+      world.set(ball, schema.ball_y, context.get_random().draw_int(0, 1 << 30));
+      world.set(ball, schema.ball_velocity_x, 0);
+      world.set(ball, schema.ball_velocity_y, 0);
+    });
+  }
+
+  void step(TickContext& /*context*/) override {}
+};
+
+// In turns of 300 ticks, 20 balls move in every tick, or 600 jump in every 20th.
+class AlternatingGame : public StaticGame {
+ public:
+  using StaticGame::StaticGame;
+
+  void step(TickContext& context) override {
+    World& world = context.get_world();
+    const auto values = world.get_column(get_test_schema().ball_x);
+    if (world.get_tick() / 300 % 2 == 0) {
+      for (std::int32_t& value : values.first(20)) {
+        value += 5;
+      }
+    } else if (world.get_tick() % 20 == 0) {
+      const auto max_index = static_cast<std::int32_t>(values.size()) - 2;
+      for (int count = 0; count < 600; ++count) {
+        values[context.get_random().draw_int(0, max_index)] += 1000;
+      }
+    }
+  }
+};
+
+TEST(LargeWorldKnownIssueTest, ClientGetsDeltasAfterAFullSnapshotThatTakesOver128Ticks) {
+  MatchSpec spec = make_spec(8000, 0);
+  spec.tick_rate = 128;
+  SessionCluster cluster(spec, 1, make_test_game<StaticGame>());
+  LinkOptions link = make_clean_link();
+  link.downlink_kbit_s = 400;
+  SessionClient& client = cluster.add_client("alice", link);
+  client.submits_inputs = false;
+  ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 10s));
+  cluster.run_for(5s);
+  client.views.erase(client.views.begin(), client.views.end() - 1);
+  cluster.run_for(3s);
+  ASSERT_TRUE(client.is_connected());
+  expect_known_failure([&] { EXPECT_GE(client.views.size(), 3 * 20U); });
+}
+
+TEST(LargeWorldKnownIssueTest, ChangeOfAFieldsStatisticsResendsNoUnchangedObject) {
+  SessionCluster cluster(make_spec(16000, 0), 1, make_test_game<AlternatingGame>());
+  SessionClient& client = cluster.add_client("alice");
+  client.submits_inputs = false;
+  ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 5s));
+  const std::size_t full_size = client.views.front().payload_size;
+  cluster.run_for(2s);
+  client.views.clear();
+  cluster.run_for(20s);
+  ASSERT_TRUE(client.is_connected());
+  ASSERT_TRUE(std::ranges::all_of(client.views, &ViewRecord::has_baseline));
+  const ViewRecord largest = std::ranges::max(client.views, {}, &ViewRecord::payload_size);
+  expect_known_failure([&] { EXPECT_LT(largest.payload_size, full_size / 2); });
+}
+
+TEST(LargeWorldKnownIssueTest, ClientWithALowFrameRateDecodesEveryDeltaAfterAFailover) {
+  MatchSpec spec = make_spec(6000, 0);
+  spec.tick_rate = 128;
+  SessionCluster cluster(spec, 5, make_test_game<AlternatingGame>());
+  constexpr std::size_t kRetainedViewCount = 24;  // As with a max_interpolation_delay of 50 ms.
+  const auto layout = std::make_shared<WorldLayout>(cluster.get_match().get_world().get_layout());
+  for (int index = 0; index < 6; ++index) {
+    SessionClient& client = cluster.add_client(std::to_string(index), {.rtt_ms = 200});
+    client.submits_inputs = false;
+    client.decoder.emplace(layout, static_cast<PlayerIndex>(index), kRetainedViewCount);
+    ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 5s));
+    ASSERT_EQ(client.get_player(), index);
+  }
+  const auto run_frames = [&](int frame_count) {
+    for (int frame = 0; frame < frame_count; ++frame) {
+      for (const bool is_frozen : {false, true}) {
+        for (SessionClient& client : cluster.clients) {
+          client.is_frozen = is_frozen;
+        }
+        cluster.run_for(is_frozen ? 32ms : 1ms);
+      }
+    }
+  };
+  const auto count_undecodable_snapshots = [&] {
+    std::size_t count = 0;
+    for (const SessionClient& client : cluster.clients) {
+      EXPECT_TRUE(client.is_connected());
+      count += client.undecodable_count;
+    }
+    return count;
+  };
+  run_frames(120);
+  ASSERT_EQ(count_undecodable_snapshots(), 0U);
+  for (std::size_t successor = 1; successor < cluster.replicas.size(); ++successor) {
+    cluster.get_primary().is_running = false;
+    run_frames(6);
+    cluster.promote(successor);
+    run_frames(60);
+  }
+  const std::size_t undecodable_count = count_undecodable_snapshots();
+  expect_known_failure([&] { EXPECT_EQ(undecodable_count, 0U); });
+}
+
+}  // namespace
+}  // namespace tickwire::test
