@@ -17,8 +17,9 @@ The heartbeat's row already has its time, so no table changes. `is_recovering` i
 as true. A wrong detection, as after a step of the store's clock, costs one reconciliation and no answer.
 
 **Who ends the mode.** The store's table of nodes is as old as the backup, so it cannot tell when all have reconciled. A node
-compares the reconciled names with its own list. It waits for all but one machine, because every match is on two. A node that returns
-later finds its heartbeat or its rows missing, and starts the mode again.
+compares the reconciled names with its own list. The first version waited for all but one machine, on the wrong guess
+that every match is on two. A model-run review drained two of three holders and stopped the third, and got a second match. It now waits
+for every listed node. A node that returns even later finds its heartbeat or its rows missing, and starts the mode again.
 
 ## Drains
 

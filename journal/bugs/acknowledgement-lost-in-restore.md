@@ -6,8 +6,9 @@
 
 **Cause.** A node ignored the acknowledgement in its receipts.
 
-**Fix.** A node reports the acknowledgement of a whole result once a receipt has shown it.
+**Fix.** A node reports the acknowledgement of a whole result once a receipt has shown it. A model-run review found that such a
+match then had no entry for `includes_acknowledged`. It now gets one, as does an imported acknowledged match.
 
 **Cost.** None. The node keeps that in memory and learns it only with its next report, so delivery remains at least once.
 
-**Tests.** `HoldersRestoreAnAcknowledgementThatTheyHaveSeen`.
+**Tests.** `HoldersRestoreAnAcknowledgementThatTheyHaveSeen`, `StoreFeedTest.HasEachCompleteResultInOrder`.

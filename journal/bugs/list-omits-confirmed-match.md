@@ -11,4 +11,4 @@
 **Cost.** Up to 32 nodes, each first page calls every node, and waits 200 ms for one that is down. A larger cluster does so once
 per node and store failure. It can still omit a match that is milliseconds old, or whose voters alone lack the store.
 
-**Tests.** `ListAfterAnOutageHasEveryConfirmedMatch`, `AutomaticModeWaitsForTwoSilentMachinesButNotForOne`.
+**Tests.** `ListAfterAnOutageHasEveryConfirmedMatch`, `AutomaticModeWaitsForEveryListedNode`, `ListRightAfterAnUnannouncedRestoreOmitsNoMatch`.

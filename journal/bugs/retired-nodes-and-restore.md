@@ -9,7 +9,11 @@
 **Fix.** A stopping node waits until each retained result is acknowledged, or a node that is not stopping has verified a whole
 copy. See [the design](../store-recovery.md#drains).
 
-**Cost.** With a backend that does not acknowledge, the last holder waits for `drain_timeout_s` and exits with 3. Otherwise a
-rollout takes as long as the last acknowledgement, plus up to 1 s. A result that only several copies complete always waits for its acknowledgement.
+A model-run review found two bugs in the first version. No copy of an incomplete result could pass the verification, so a rolling restart
+after a power loss exited with 3; the copies are now compared. On a slow disk, repeated calls queued reads without a bound; a holder now reads each
+match once, one at a time, and keeps the outcome for a minute.
 
-**Tests.** `RetainedResultDrainTest`.
+**Cost.** With a backend that does not acknowledge, the last holder waits for `drain_timeout_s` and exits with 3. Otherwise a
+rollout takes as long as the last acknowledgement, plus up to 1 s. A copy with events that no other has always waits for the acknowledgement.
+
+**Tests.** `RetainedResultDrainTest`, `HolderOfAnIncompleteResultReliesOnACopyWithTheSameEvents`, `SlowVerificationsFinishADrain`.

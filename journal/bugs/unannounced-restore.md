@@ -6,12 +6,12 @@
 
 **Cause.** Only an operator could tell the store that it had lost commits.
 
-**Fix.** Each heartbeat, and each lookup that finds no row, checks that the store still has the node's last confirmed heartbeat.
+**Fix.** Each heartbeat, each list, and each lookup whose row is missing or may be outdated checks that the store still has the node's last confirmed heartbeat.
 A lost heartbeat or row starts recovery mode, and the nodes end it. See [the design](../store-recovery.md).
 
-**Cost.** One more query for a heartbeat and for a lookup without a row. After a loss, new chosen ids and lists are unavailable
-until the nodes have reconciled, and for up to ten minutes if two machines are down. The deletion of single rows still shows only at
+**Cost.** One more query for each of those requests. After a loss, new chosen ids and lists are unavailable
+until the nodes have reconciled, and for up to ten minutes if a node is down. The deletion of single rows still shows only at
 the next report.
 
 **Tests.** `UnannouncedRestoreNeitherDeniesNorReusesAnId`, `MissingRowStartsTheModeAfterARestartOfAllNodes`,
-`AutomaticModeWaitsForTwoSilentMachinesButNotForOne`.
+`AutomaticModeWaitsForEveryListedNode`, `ListRightAfterAnUnannouncedRestoreOmitsNoMatch`.

@@ -144,15 +144,13 @@ void update_completion(SqlTransaction& transaction, const ClusterRow& cluster,
   const bool was_acknowledged = previous != nullptr && previous->match.is_acknowledged;
   const bool is_changed = previous == nullptr || get_version(*previous) != get_version(row) ||
                           (was_acknowledged && !match.is_acknowledged);
-  const bool has_acknowledged_itself =
-      row.is_complete && match.is_acknowledged && !was_acknowledged;
   if (!is_changed) {
     if (was_acknowledged != match.is_acknowledged) {
       transaction.enqueue(
           "UPDATE tickwire_completions SET state = state | $3 WHERE match_id = $1 AND ordinal = $2",
           match.match_id, row.ordinal, kAcknowledged);
     }
-  } else if (match.get_phase() == MatchPhase::kRunning || has_acknowledged_itself) {
+  } else if (match.get_phase() == MatchPhase::kRunning) {
     if (previous != nullptr && previous->match.get_phase() != MatchPhase::kRunning) {
       transaction.enqueue("DELETE FROM tickwire_completions WHERE match_id = $1 AND ordinal = $2",
                           match.match_id, row.ordinal);

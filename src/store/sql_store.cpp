@@ -175,8 +175,17 @@ class RequestHandler {
   Response operator()(const StoreGetMatch& request) {
     MatchLookup lookup =
         LockedMatch(transaction_, cluster_, request.match_id, request.incarnation).get_lookup();
-    lookup.is_recovering |=
-        !lookup.match && may_lack_rows(transaction_, cluster_, request.heartbeat);
+    StoredMatch* const match = lookup.match ? &*lookup.match : nullptr;
+    const bool may_be_outdated =
+        match == nullptr || match->is_unresolved ||
+        (match->record.is_final() && match->record.end_time + kMinPruneAge < cluster_.now);
+    if (!cluster_.is_recovering && may_be_outdated &&
+        may_lack_rows(transaction_, cluster_, request.heartbeat)) {
+      lookup.is_recovering = true;
+      if (match != nullptr) {
+        match->is_unresolved = false;
+      }
+    }
     return {std::move(lookup)};
   }
 
@@ -192,7 +201,7 @@ class RequestHandler {
                     "the store is in recovery mode, so it may lack the outcomes of matches");
     }
     StoredMatches page = search_matches(transaction_, request);
-    page.is_recovering = cluster_.is_recovering;
+    page.is_recovering = may_lack_rows(transaction_, cluster_, request.heartbeat);
     for (StoredMatch& match : page.matches) {
       match.is_unresolved &= !cluster_.is_recovering;
     }

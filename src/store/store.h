@@ -203,7 +203,8 @@ struct StoreGetMatch {
   using Response = MatchLookup;
   std::string match_id;
   std::optional<Incarnation> incarnation{};
-  ConfirmedHeartbeat heartbeat{};  // If the store has lost it, an absence has `is_recovering`.
+  // If the store has lost it, an absent, unresolved or prunable row is read as in recovery mode.
+  ConfirmedHeartbeat heartbeat{};
 };
 
 struct StoredEvent {
@@ -241,6 +242,7 @@ struct StoreListMatches {
   std::string after_match_id;
   std::size_t limit = 100;
   MatchFilter filter{};
+  ConfirmedHeartbeat heartbeat{};  // If the store has lost it, the page has `is_recovering`.
 };
 
 // Lists the incarnations without a final record that nobody has reported as kLive for `min_age`.

@@ -187,6 +187,7 @@ TEST_P(BroadcastTest, CordonedNodesServeTheSegmentsOfAnAbortedMatchBeforeTheyExi
     cluster->find_node(member.worker.node).start_cordon();
   }
   call<AppliedTick>(AbortMatchRequest{"m"}, other_node_index);
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, other_node_index);
   cluster->run_for(10s);
   EXPECT_EQ(read_segment(0).outcome, Outcome::kFound);
   cluster->run_for(12s);

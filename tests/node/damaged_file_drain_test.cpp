@@ -6,8 +6,6 @@ namespace {
 
 class DamagedFileDrainTest : public UploadTest {
  protected:
-  DamagedFileDrainTest() { stops_after_uploads = true; }
-
   static constexpr std::uint64_t kHeaderOffset = 10;
   static constexpr std::uint64_t kPageOffset = 100000;
 
@@ -33,15 +31,17 @@ class DamagedFileDrainTest : public UploadTest {
     }
   }
 
-  Status drain_first_holder(Duration timeout) {
+  Status drain_first_holder(Duration timeout, const std::function<void()>& read_results = {}) {
     set_store_path({});
-    return drain_node(*holders[0], timeout);
+    return drain_node(*holders[0], timeout, read_results);
   }
 
   void expect_successful_drain() {
-    EXPECT_THAT(drain_first_holder(25s), is_success());
-    EXPECT_TRUE(has_complete_result("m"));
-    expect_complete_archive();
+    const auto read_result = [&] {
+      EXPECT_TRUE(has_complete_result("m"));
+      expect_complete_archive();
+    };
+    EXPECT_THAT(drain_first_holder(25s, read_result), is_success());
   }
 
   void expect_failed_drain() {

@@ -7,8 +7,6 @@ namespace {
 // Nodes 0 to 2 hold the results. The other nodes are stopped until `start_new_nodes`.
 class DrainTest : public UploadTest {
  protected:
-  DrainTest() { stops_after_uploads = true; }
-
   static constexpr int kOldNodeCount = 3;
 
   void start_old_nodes(int thread_count = 1) {
@@ -65,8 +63,8 @@ TEST_F(DrainTest, SlowStoreReceivesEveryResult) {
   create_pending_results(60);
   start_new_nodes();
   set_store_path({.one_way_delay = 50ms});
-  EXPECT_THAT(wait_for_exits(cordon_old_nodes(), 60s), testing::Each(is_success()));
-  expect_stored_results(60);
+  EXPECT_THAT(wait_for_exits(cordon_old_nodes(), 60s, [&] { expect_stored_results(60); }),
+              testing::Each(is_success()));
 }
 
 TEST_F(DrainTest, StoreThatReturnsDuringTheCordonReceivesTheResults) {
@@ -78,15 +76,18 @@ TEST_F(DrainTest, StoreThatReturnsDuringTheCordonReceivesTheResults) {
   cluster->run_for(4s);
   EXPECT_TRUE(std::ranges::all_of(nodes, &SimulatedNode::is_running));
   cluster->get_store().set_all_member_states(StoreMemberState::kRunning);
-  EXPECT_THAT(wait_for_exits(nodes, 60s), testing::Each(is_success()));
-  expect_stored_results(2);
+  EXPECT_THAT(wait_for_exits(nodes, 60s, [&] { expect_stored_results(2); }),
+              testing::Each(is_success()));
 }
 
 TEST_F(DrainTest, ResultStaysReadableWhileAllButThreeNodesAreDrained) {
   constexpr int kNodeCount = 20;
   play_match({.cluster = {.node_count = kNodeCount}});
   end_match();
-  EXPECT_THAT(drain_nodes(find_holders(), 5s), testing::Each(is_success()));
+  const std::vector<SimulatedNode*> holders = find_holders();
+  EXPECT_THAT(drain_node(*holders.at(0), 5s), is_success());
+  EXPECT_THAT(drain_node(*holders.at(1), 5s), is_success());
+  EXPECT_THAT(drain_node(*holders.at(2), kDrainTimeout + 1s), requires_disk());
   for (int index = 0, running_count = kNodeCount - 3; running_count > 3; ++index) {
     if (SimulatedNode& node = cluster->get_node(index); node.is_running()) {
       EXPECT_THAT(drain_node(node, 5s), is_success());
@@ -104,8 +105,8 @@ TEST_F(DrainTest, DrainUploadsAResultThatTheStoreHasLostSinceItsConfirmation) {
   cluster->get_node(1).kill();
   cluster->get_node(2).kill();
   get_store_data().delete_match("m");
-  EXPECT_THAT(drain_node(cluster->get_node(0), 5s), is_success());
-  EXPECT_TRUE(has_complete_result("m"));
+  EXPECT_THAT(drain_node(cluster->get_node(0), 5s, [&] { EXPECT_TRUE(has_complete_result("m")); }),
+              is_success());
 }
 
 TEST_F(DrainTest, DrainUploadsResultsWhileItsMatchCannotMove) {
@@ -135,9 +136,9 @@ TEST_F(DrainTest, FullStoreDoesNotKeepTheNodesRunning) {
 TEST_F(DrainTest, AllHoldersCanBeDrainedAtOnce) {
   play_match();
   end_match();
-  EXPECT_THAT(drain_nodes(find_holders(), 3s), testing::Each(is_success()));
+  EXPECT_THAT(drain_nodes(find_holders(), 3s, [&] { expect_complete_archive(); }),
+              testing::Each(is_success()));
   EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 0);
-  expect_complete_archive();
 }
 
 TEST_F(DrainTest, HolderThatCannotReachTheStoreReportsItWhenItStops) {

@@ -38,6 +38,27 @@ TEST_F(RetainedResultDrainTest, ReplacedDiskDoesNotCountAsAHolder) {
   EXPECT_THAT(drain_node(*holders.at(2), kDrainTimeout + 1s), requires_disk());
 }
 
+TEST_F(UploadTest, HolderOfAnIncompleteResultReliesOnACopyWithTheSameEvents) {
+  play_match();
+  restart_cluster_after_power_loss();
+  cluster->run_for(10s);
+  ASSERT_TRUE(call<MatchResult>(GetResultRequest{"m"}).may_lack_events);
+  EXPECT_THAT(drain_node(get_node(match.standbys.at(0)), 3s), is_success());
+}
+
+TEST_F(UploadTest, SlowVerificationsFinishADrain) {
+  start_cluster({.cluster = {.node_count = 3}});
+  for (int index = 0; index < 20; ++index) {
+    create_match(std::to_string(index));
+    call<AppliedTick>(EndMatchRequest{std::to_string(index)});
+  }
+  cluster->run_for(15s);
+  for (const int index : {1, 2}) {
+    cluster->get_node(index).set_conditions({.fsync_delay = 600ms});
+  }
+  EXPECT_THAT(drain_node(cluster->get_node(0), 20s), is_success());
+}
+
 // The node has a file of the match, and learns its end with a periodic report.
 TEST_F(UploadTest, MatchThatEndsDuringTheDeregistrationDoesNotFailTheDrain) {
   bool is_deregistering = false;

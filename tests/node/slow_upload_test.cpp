@@ -8,8 +8,6 @@ using testing::Each;
 
 class SlowUploadTest : public UploadTest {
  protected:
-  SlowUploadTest() { stops_after_uploads = true; }
-
   static constexpr StorePath kLongPath{.one_way_delay = 100ms, .kbit_s = 1000};
 
   void create_result(int storm_count, int node_count = 5) {
@@ -29,8 +27,7 @@ class SlowUploadTest : public UploadTest {
   void expect_successful_drain(const StorePath& path, Duration timeout = 120s) {
     SimulatedNode& holder = kill_standbys();
     set_store_path(path);
-    EXPECT_THAT(drain_node(holder, timeout), is_success());
-    expect_stored_result();
+    EXPECT_THAT(drain_node(holder, timeout, [&] { expect_stored_result(); }), is_success());
   }
 
   void expect_stored_result() {
@@ -97,14 +94,17 @@ TEST_F(SlowUploadTest, EightResultsShareASlowPath) {
   cluster->get_node(1).kill();
   cluster->get_node(2).kill();
   set_store_path({.one_way_delay = 40ms, .kbit_s = 2000});
-  EXPECT_THAT(drain_node(cluster->get_node(0), 10min), is_success());
   std::uint64_t file_bytes = 0;
-  for (const auto files = *cluster->get_node(0).get_disk().list_files(); const auto& file : files) {
-    if (const std::optional<OutboxFile> outbox_file = parse_outbox_name(file.name)) {
-      EXPECT_TRUE(has_complete_result(outbox_file->match_id));
-      file_bytes += file.size;
+  const auto read_results = [&] {
+    const Result<std::vector<FileInfo>> files = cluster->get_node(0).get_disk().list_files();
+    for (const FileInfo& file : *files) {
+      if (const std::optional<OutboxFile> outbox_file = parse_outbox_name(file.name)) {
+        EXPECT_TRUE(has_complete_result(outbox_file->match_id));
+        file_bytes += file.size;
+      }
     }
-  }
+  };
+  EXPECT_THAT(drain_node(cluster->get_node(0), 10min, read_results), is_success());
   EXPECT_LT(sent_bytes.at(0), file_bytes * 6 / 5);
 }
 
@@ -145,8 +145,8 @@ TEST_F(SlowUploadTest, UploadResumesAfterEachInterruption) {
     cluster->get_queue().post(time - 2500ms, [this] { set_store_path({.loss_share = 1}); });
     cluster->get_queue().post(time, [this] { set_store_path(kLongPath); });
   }
-  EXPECT_THAT(drain_node(holder, 10min), is_success());
-  EXPECT_TRUE(has_complete_result("m"));
+  EXPECT_THAT(drain_node(holder, 10min, [&] { EXPECT_TRUE(has_complete_result("m")); }),
+              is_success());
 }
 
 TEST_F(SlowUploadTest, DrainsOfTwoHoldersSucceedIfOneIsInterrupted) {
@@ -160,16 +160,15 @@ TEST_F(SlowUploadTest, DrainsOfTwoHoldersSucceedIfOneIsInterrupted) {
   cluster->run_for(2500ms);
   holders[0]->set_conditions({});
   ASSERT_FALSE(has_complete_result("m"));
-  EXPECT_THAT(wait_for_exits(holders, 10min), Each(is_success()));
-  expect_stored_result();
+  EXPECT_THAT(wait_for_exits(holders, 10min, [&] { expect_stored_result(); }), Each(is_success()));
 }
 
 TEST_F(SlowUploadTest, DrainsOfAllHoldersSucceedOnALongPathWithTenPercentLoss) {
   create_result(/*storm_count=*/90);
   cluster->set_peer_path({.delay = 100ms, .loss_share = 0.1});
   set_store_path({.one_way_delay = 100ms, .loss_share = 0.1});
-  EXPECT_THAT(drain_nodes(find_holders(), 10min), Each(is_success()));
-  expect_stored_result();
+  EXPECT_THAT(drain_nodes(find_holders(), 10min, [&] { expect_stored_result(); }),
+              Each(is_success()));
 }
 
 }  // namespace

@@ -117,9 +117,8 @@ TEST_F(StaleCopyTest, MissingNodesOmitsMembersThatHaveBeenDrained) {
   play_match();
   std::ignore = get_error(SendCommandRequest{"m", "throw"});
   cluster->run_for(1s);
-  stops_after_uploads = true;
-  EXPECT_THAT(drain_nodes(find_holders(), 20s), testing::Each(is_success()));
-  EXPECT_THAT(expect_complete_archive().missing_nodes, IsEmpty());
+  const auto read_result = [&] { EXPECT_THAT(expect_complete_archive().missing_nodes, IsEmpty()); };
+  EXPECT_THAT(drain_nodes(find_holders(), 20s, read_result), testing::Each(is_success()));
 }
 
 TEST_F(StaleCopyTest, MatchThatEndedAfterTheBackupIsReportedAsEnded) {

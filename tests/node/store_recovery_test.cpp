@@ -89,6 +89,14 @@ TEST_F(StoreRecoveryTest, UnannouncedRestoreNeitherDeniesNorReusesAnId) {
   EXPECT_FALSE(read_state().is_recovering);
 }
 
+TEST_F(StoreRecoveryTest, ListRightAfterAnUnannouncedRestoreOmitsNoMatch) {
+  start_nodes(3);
+  create_match("m");
+  cluster->run_for(5s);
+  get_store_data().restore_backup(backup);
+  EXPECT_THAT(call<MatchPage>(ListMatchesRequest{}).matches, SizeIs(1));
+}
+
 TEST_F(StoreRecoveryTest, MissingRowStartsTheModeAfterARestartOfAllNodes) {
   start_nodes(3);
   play_match_on_cluster();
@@ -101,11 +109,10 @@ TEST_F(StoreRecoveryTest, MissingRowStartsTheModeAfterARestartOfAllNodes) {
   EXPECT_FALSE(read_state().is_recovering);
 }
 
-TEST_F(StoreRecoveryTest, AutomaticModeWaitsForTwoSilentMachinesButNotForOne) {
+TEST_F(StoreRecoveryTest, AutomaticModeWaitsForEveryListedNode) {
   start_nodes(5);
   cluster->run_for(2s);
   cluster->get_node(3).kill();
-  cluster->get_node(4).kill();
   get_store_data().restore_backup(backup);
   cluster->run_for(30s);
   EXPECT_TRUE(read_state().is_recovery_automatic);

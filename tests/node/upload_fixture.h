@@ -82,19 +82,17 @@ class UploadTest : public ResultTest {
   }
 
   // Ends each of the stopping `nodes` when a real process would, and returns their exit statuses.
-  std::vector<Status> wait_for_exits(const std::vector<SimulatedNode*>& nodes, Duration timeout) {
-    const TimePoint deadline = cluster->get_time() + kDrainTimeout;
+  // `read_results` is the backend. It runs once the remaining nodes wait only for it, and every
+  // result is acknowledged afterwards. Otherwise it runs after the exits.
+  std::vector<Status> wait_for_exits(const std::vector<SimulatedNode*>& nodes, Duration timeout,
+                                     const std::function<void()>& read_results = {}) {
+    const TimePoint start_time = cluster->get_time();
+    const TimePoint deadline = start_time + kDrainTimeout;
     std::vector<Status> statuses(nodes.size());
     const auto have_exited = [&] {
       for (std::size_t index = 0; index < nodes.size(); ++index) {
         if (nodes[index]->is_running()) {
-          ControlPlaneStats stats = nodes[index]->get_control_plane_stats();
-          if (stops_after_uploads && awaits_only_backend(*nodes[index])) {
-            stats.unacknowledged_result_count = 0;
-            statuses[index] = check_uploads(stats);
-            nodes[index]->shut_down();
-            continue;
-          }
+          const ControlPlaneStats stats = nodes[index]->get_control_plane_stats();
           statuses[index] = check_uploads(stats);
           const MachineClock& clock = nodes[index]->get_clock();
           if (has_drain_timed_out(stats, clock.to_local(deadline),
@@ -106,28 +104,47 @@ class UploadTest : public ResultTest {
       }
       return std::ranges::none_of(nodes, &SimulatedNode::is_running);
     };
-    EXPECT_TRUE(cluster->run_until(have_exited, timeout));
+    if (read_results) {
+      const auto is_waiting = [&](const SimulatedNode* node) {
+        return !node->is_running() || awaits_only_backend(*node);
+      };
+      cluster->run_until([&] { return have_exited() || std::ranges::all_of(nodes, is_waiting); },
+                         timeout);
+      read_results();
+      if (!have_exited()) {
+        acknowledge_all_results();
+      }
+    }
+    EXPECT_TRUE(cluster->run_until(have_exited, start_time + timeout - cluster->get_time()) &&
+                cluster->get_time() <= start_time + timeout);
     return statuses;
   }
 
-  std::vector<Status> drain_nodes(const std::vector<SimulatedNode*>& nodes, Duration timeout) {
+  std::vector<Status> drain_nodes(const std::vector<SimulatedNode*>& nodes, Duration timeout,
+                                  const std::function<void()>& read_results = {}) {
     std::ranges::for_each(nodes, &SimulatedNode::start_drain);
-    return wait_for_exits(nodes, timeout);
+    return wait_for_exits(nodes, timeout, read_results);
   }
-  Status drain_node(SimulatedNode& node, Duration timeout) {
-    return drain_nodes({&node}, timeout).front();
+  Status drain_node(SimulatedNode& node, Duration timeout,
+                    const std::function<void()>& read_results = {}) {
+    return drain_nodes({&node}, timeout, read_results).front();
   }
 
   std::map<int, std::size_t> sent_bytes;  // Of pages, by node index. Needs `set_store_path`.
-  // For tests without a backend, whose last holder of a result would wait for its acknowledgement.
-  bool stops_after_uploads = false;
 
  private:
+  void acknowledge_all_results() {
+    const Result<StoredMatches> page = get_store_data().execute(StoreListMatches{"", 1000});
+    for (const StoredMatch& row : page->matches) {
+      EXPECT_TRUE(!row.record.is_final() ||
+                  get_store_data().execute(StoreAcknowledge{row.match_id}).is_ok());
+    }
+  }
+
   // The delay lets other nodes verify their copies first.
   bool awaits_only_backend(const SimulatedNode& node) {
     const ControlPlaneStats stats = node.get_control_plane_stats();
     return stats.unacknowledged_result_count > 0 && stats.pending_upload_count == 0 &&
-           node.get_worker_stats().primary_count + node.get_worker_stats().standby_count == 0 &&
            node.get_clock().to_local(cluster->get_time()) > stats.last_upload_time + 500ms;
   }
 

@@ -53,7 +53,7 @@ class StoreFeedTest : public StoreConformanceTest {
 
 TEST_P(StoreFeedTest, HasEachCompleteResultInOrder) {
   call(StoreRegisterMatch{"running", 1, running});
-  report_match({.match_id = "unused", .revision = 2, .record = ended, .is_unused = true});
+  report_match({.match_id = "restored", .revision = 2, .record = ended, .is_unused = true});
   for (const char* const match_id : {"c", "a", "b"}) {
     finish_match(match_id);
   }
@@ -70,7 +70,7 @@ TEST_P(StoreFeedTest, HasEachCompleteResultInOrder) {
   feed = {};
   EXPECT_THAT(read_feed(feed), ElementsAre("c", "b"));
   feed = {.includes_acknowledged = true};
-  EXPECT_THAT(read_feed(feed), ElementsAre("c", "a", "b"));
+  EXPECT_THAT(read_feed(feed), ElementsAre("c", "a", "b", "restored"));
   EXPECT_EQ(page.entries[1].result, std::nullopt);
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "node/outbox/copy_verifier.h"
 #include "node/outbox/event_type_publisher.h"
 #include "node/outbox/outbox_disk.h"
 #include "node/outbox/unacknowledged_results.h"
@@ -146,6 +147,7 @@ class Outbox {
   VoterRegistry& registry_;
   EventTypePublisher event_types_{context_};
   UnacknowledgedResults unacknowledged_{context_};
+  CopyVerifier verifier_{context_};
   std::map<Incarnation, Entry> entries_;
   std::set<std::pair<TimePoint, Incarnation>> schedule_;
   std::set<Incarnation> pending_;
@@ -157,7 +159,6 @@ class Outbox {
   TimePoint last_upload_time_ = TimePoint::min();
   std::set<Incarnation> unconfirmed_;  // In the current pass.
   bool has_started_pass_ = false;
-  TimePoint recovery_start_time_;                // When this node noticed `recovery_time_`.
   WallTime recovery_time_;                       // The newest in a receipt.
   std::deque<std::function<void()>> transfers_;  // Those that have not started.
   std::size_t transfer_count_ = 0;

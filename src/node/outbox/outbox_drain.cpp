@@ -37,7 +37,7 @@ void Outbox::track_acknowledgement(Entry& entry, const MatchReceipt& receipt) {
   if (!is_draining_ || context_.options.is_standalone || !receipt.has_final_record ||
       receipt.is_acknowledged || entry.files.empty() || context_.get_now() >= entry.deletion_time) {
     unacknowledged_.remove_result(entry.get_incarnation());
-  } else if (unacknowledged_.add_result(entry.record.config)) {
+  } else if (unacknowledged_.add_result(entry.record.config, list_copies(entry.content))) {
     const auto batch_count = static_cast<int>(unacknowledged_.get_count() / kMaxReportsPerRequest);
     schedule_report(entry, kAcknowledgementPollInterval * (1 + batch_count));
   }
@@ -46,20 +46,19 @@ void Outbox::track_acknowledgement(Entry& entry, const MatchReceipt& receipt) {
 void Outbox::verify_retained_result(const VerifyRetainedResultRequest& request,
                                     const Callback<bool>& respond) {
   const auto entry = entries_.find(request.incarnation);
-  if (is_draining_ || entry == entries_.end() || !entry->second.record.is_final()) {
+  if (is_draining_ || entry == entries_.end() || entry->second.files.empty() ||
+      !entry->second.record.is_final()) {
     respond(false);
     return;
   }
-  context_.archive.submit(
-      [files = entry->second.files, record = entry->second.record.config](ArchiveStore& store) {
-        std::optional<JournalScan> scan;
-        std::vector<ResultCopy> copies;
-        if (const auto content = read_outbox_content(store, files, scan)) {
-          std::ranges::transform(content->sources, std::back_inserter(copies), &CopySource::copy);
-        }
-        return !merge_copies(record, copies).result.may_lack_events;
-      },
-      respond);
+  verifier_.read_copies(
+      entry->second.files,
+      [request, respond, record = entry->second.record.config](std::vector<ResultCopy> copies) {
+        const MergedCopies own = merge_copies(record, copies);
+        copies.insert(copies.end(), request.copies.begin(), request.copies.end());
+        respond(!own.result.may_lack_events || (own.result.has_copy && !request.copies.empty() &&
+                                                own.has_content_of(merge_copies(record, copies))));
+      });
 }
 
 }  // namespace tickwire

@@ -4,6 +4,7 @@
 #include "journal/outbox_file.h"
 #include "node/services/peer_messages.h"
 #include "node/voting/published_record.h"
+#include "store/stored_result.h"
 
 namespace tickwire {
 
@@ -36,14 +37,15 @@ struct ReadArchivedHistoryRequest {
   TICKWIRE_FIELDS(match_id, incarnation, history_term, first, end, byte_count)
 };
 
-// To a control plane. The response is true if its node is not stopping, and retains an intact copy
-// of the whole result.
+// To a control plane. The response is true if its node is not stopping, and retains the whole
+// result, or all that the caller's `copies` of an incomplete one contribute.
 struct VerifyRetainedResultRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kVerifyRetainedResult;
   using Response = bool;
 
   Incarnation incarnation = 0;
-  TICKWIRE_FIELDS(incarnation)
+  std::vector<ResultCopy> copies;
+  TICKWIRE_FIELDS(incarnation, copies)
 };
 
 inline constexpr std::size_t kMaxUnreportedMatchesPerResponse = 32;

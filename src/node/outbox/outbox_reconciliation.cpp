@@ -12,8 +12,6 @@ namespace {
 
 constexpr Duration kMinPassInterval = 5s;
 constexpr int kHeartbeatsPerPass = 2;
-// In this time, every running node notices recovery mode and reports its matches.
-constexpr int kHeartbeatsPerRecovery = 3;
 
 }  // namespace
 
@@ -24,7 +22,6 @@ void Outbox::handle_recovery_time(WallTime time) {
     return;
   }
   if (is_changed) {
-    recovery_start_time_ = context_.get_now();
     has_started_pass_ = false;
     event_types_.repeat_publication();
   }
@@ -63,22 +60,14 @@ void Outbox::advance_pass() {
   }
 }
 
-// A match is on at least two machines, so one that is down need not be waited for. Its nodes start
-// the mode again if they return with matches that the store lacks.
+// Any listed node may be the last holder of a result.
 void Outbox::end_automatic_recovery(const Result<StoreState>& state) {
   if (!state.is_ok() || !state->is_recovery_automatic || state->recovery_time != recovery_time_) {
     return;
   }
-  const NodeList::Nodes& nodes = context_.nodes->get_nodes();
-  std::set<std::string_view> unreconciled_machines;
-  for (const auto& node : nodes) {
-    if (!std::ranges::binary_search(state->reconciled_nodes, node->get_name())) {
-      unreconciled_machines.insert(node->get_machine());
-    }
-  }
-  const bool is_overdue = context_.get_now() - recovery_start_time_ >=
-                          kHeartbeatsPerRecovery * get_cycle_interval(nodes.size());
-  if (unreconciled_machines.size() <= (is_overdue ? 1U : 0U)) {
+  if (std::ranges::all_of(context_.nodes->get_nodes(), [&](const auto& node) {
+        return std::ranges::binary_search(state->reconciled_nodes, node->get_name());
+      })) {
     context_.store.submit(StoreSetRecoveryMode{false, recovery_time_},
                           [](const Result<StoreState>& /*state*/) {});
   }

@@ -12,11 +12,12 @@ constexpr Duration kVerificationTimeout = 2s;  // The other node reads its whole
 
 }  // namespace
 
-bool UnacknowledgedResults::add_result(const MatchConfig& record) {
+bool UnacknowledgedResults::add_result(const MatchConfig& record, std::vector<ResultCopy> copies) {
   if (retained_by_others_.contains(record.incarnation)) {
     return false;
   }
   ResultHolders& holders = results_[record.incarnation];
+  holders.own_copies = std::move(copies);
   holders.nodes = {record.primary.worker.node};
   for (const ReplicaEndpoint& standby : record.standbys) {
     holders.nodes.push_back(standby.worker.node);
@@ -65,7 +66,8 @@ void UnacknowledgedResults::start_verifications() {
     scatter_gather<Result<bool>>(
         targets,
         [&](const WorkerEndpoint& target, const auto& respond) {
-          context_.rpc.call(target, VerifyRetainedResultRequest{incarnation},
+          context_.rpc.call(target,
+                            VerifyRetainedResultRequest{incarnation, result->second.own_copies},
                             {kVerificationTimeout}, respond);
         },
         [=, this, count = clear_count_](const GatheredReplies<Result<bool>>& replies) {

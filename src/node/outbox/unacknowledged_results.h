@@ -16,8 +16,9 @@ class UnacknowledgedResults {
   explicit UnacknowledgedResults(ServiceContext& context) : context_(context) {}
 
   // Returns false if another node is known to retain the result of the final `record`. Otherwise
-  // counts it, and asks the nodes of its replicas in the background.
-  bool add_result(const MatchConfig& record);
+  // counts it, and asks the nodes of its replicas in the background. `copies` are this node's, and
+  // are needed only for an incomplete result.
+  bool add_result(const MatchConfig& record, std::vector<ResultCopy> copies);
   void remove_result(Incarnation incarnation);
   void clear_results();
 
@@ -28,6 +29,7 @@ class UnacknowledgedResults {
  private:
   struct ResultHolders {
     std::vector<std::string> nodes;
+    std::vector<ResultCopy> own_copies;
     bool is_queued = false;  // Or its calls are in progress.
   };
 

@@ -46,7 +46,8 @@ void MatchLister::list_matches(const ListMatchesRequest& request,
 void MatchLister::read_page(const ListMatchesRequest& request, const OperationPointer& operation,
                             bool may_lack_matches) {
   context_.store.submit(
-      StoreListMatches{request.after_match_id, request.limit, request.filter},
+      StoreListMatches{request.after_match_id, request.limit, request.filter,
+                       context_.last_heartbeat},
       [=, this](const Result<StoredMatches>& stored) {
         if (!stored.is_ok()) {
           context_.last_store_failure_time = context_.get_now();
