@@ -50,6 +50,6 @@ Each fix was disabled in turn, and the simulator's checks were run. All passed w
 | The saved tick of an aborted result | 13 of the first 459 sweep seeds |
 | No unsaved events of an unresolved match | 2 of 600 seeds |
 | The revision covers the saved tick and the phase | None of 600 seeds, but 3 of 3 seeds of `ResultFaultsTest.ResultThatIsUnresolvedAndThenAbortedChangesItsRevision` |
-| A standby releases through the final saved tick | `ResultFaultsTest.ClientsAndTheResultHaveTheSavedEventsOfAnAbortedMatch`. The sweep draws no `abort_match`. |
+| A standby releases through the final saved tick | `ResultFaultsTest.ClientsAndTheResultHaveTheSavedEventsOfAnAbortedMatch`. The sweep did not yet draw `abort_match` then. |
 
 The simulated backend always names the revision, so only `ServedRangeTest` covers an acknowledgement without one.

@@ -7,3 +7,4 @@
 | `LaggingStandbyEndTest` | It also runs with an abort. | |
 | `StoreConformanceTest.UnresolvedMatchIsOfferedAgainOnlyWithNewEvents` | A longer log without new events must now raise `result_revision`. The match must still stay acknowledged. | It required one revision for two values of `last_tick`. |
 | `MigrationTest` and `UpgradeTest` | An imported result's `saved_tick` must equal the `last_tick` that the old release answered. The fixtures and all other fields are the same. | For an aborted match, 0.4.0 answered the lagging watermark (3, of 63 ticks), which is the bug. |
+| The sweep | 30% of the `end_match` faults become `abort_match`, by a random stream of its own. All other faults of each seed are the same. | No seed had an abort by the backend, so the sweep could not show these bugs. |

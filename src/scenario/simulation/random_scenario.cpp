@@ -50,6 +50,12 @@ Scenario ScenarioGenerator::generate() {
   if (scenario_.simulation.store_delay_ms == 0 && random_.draw_bool(0.25)) {
     scenario_.simulation.store_round_trip_ms = draw_number(1, 40);
   }
+  random_ = Random(Random(scenario_.seed ^ 0xab07'0000'0000).draw_bits());
+  for (Fault& fault : scenario_.faults) {
+    if (fault.action == FaultAction::kEndMatch && random_.draw_bool(0.3)) {
+      fault.action = FaultAction::kAbortMatch;
+    }
+  }
   return std::move(scenario_);
 }
 
