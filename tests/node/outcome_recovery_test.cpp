@@ -100,6 +100,23 @@ TEST_F(OutcomeRecoveryTest, DrainWaitsForTheOutcomeOrTheAcknowledgementOfAnUnres
   }
 }
 
+TEST_F(OutcomeRecoveryTest, WitnessThatReturnsAfterThePruneOfItsMatchCanBeDrained) {
+  start_match({.cluster = {.node_count = 5}, .outbox_retention = 5s});
+  SimulatedNode& witness = get_node(voters.back());
+  const int node_index = get_node_index(voters.front());
+  witness.kill();
+  call<AppliedTick>(EndMatchRequest{"m"}, node_index);
+  cluster->run_for(2s);
+  call<MatchResult>(GetResultRequest{"m"}, node_index);
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
+  cluster->run_for(1min);
+  ASSERT_EQ(get_store_data().execute(StorePrune{10s})->match_count, 1U);
+  witness.restart();
+  cluster->run_for(2s);
+  witness.start_drain();
+  EXPECT_TRUE(cluster->run_until([&] { return !witness.is_running(); }, 20s));
+}
+
 TEST_F(OutcomeRecoveryTest, NoNodeAnswersUnresolvedAfterAnOutcomeThatTheStoreLacks) {
   start_match(/*node_count=*/4);
   const int node_index = find_uninvolved_node(match);

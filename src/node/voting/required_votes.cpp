@@ -9,6 +9,17 @@ namespace {
 
 constexpr Duration kRefreshInterval = 1s;
 
+// The store cannot date an entry that this node first reports after the prune. But the row of a
+// match that a voter has released is missing only if it was acknowledged.
+bool is_pruned(const MatchLookup& row, const QuorumProbe& probe) {
+  const auto count_voters = [&](VoterState state) {
+    return std::ranges::count_if(
+        probe.voters, [&](const ProbedVoter& voter) { return voter.description.state == state; });
+  };
+  return !row.match && !row.is_recovering && row.prune_watermark != WallTime() &&
+         count_voters(VoterState::kUnknown) > 0 && count_voters(VoterState::kLive) == 0;
+}
+
 }  // namespace
 
 bool RequiredVotes::is_required(const LocalMatch& match) const {
@@ -34,23 +45,24 @@ void RequiredVotes::refresh_matches() {
     if (!is_required(match)) {
       continue;
     }
-    pending_call_count_ += 2;
-    probe_quorum(context_, match.record, [this](const QuorumProbe& probe) {
-      --pending_call_count_;
+    ++pending_call_count_;
+    probe_quorum(context_, match.record, [this, key = incarnation](const QuorumProbe& probe) {
       update_record(probe.record);
+      context_.store.submit(
+          StoreGetMatch{probe.record.match_id, key},
+          [this, key, probe](const Result<MatchLookup>& row) {
+            --pending_call_count_;
+            if (!row.is_ok()) {
+              return;
+            }
+            if (is_pruned(*row, probe) || (row->match && row->match->is_acknowledged)) {
+              acknowledged_incarnations_.insert(key);
+            }
+            if (row->match) {
+              update_record({row->match->match_id, row->match->revision, row->match->record});
+            }
+          });
     });
-    context_.store.submit(StoreGetMatch{match.record.match_id, incarnation},
-                          [this](const Result<MatchLookup>& row) {
-                            --pending_call_count_;
-                            if (!row.is_ok() || !row->match) {
-                              return;
-                            }
-                            const StoredMatch& stored = *row->match;
-                            if (stored.is_acknowledged) {
-                              acknowledged_incarnations_.insert(stored.record.incarnation);
-                            }
-                            update_record({stored.match_id, stored.revision, stored.record});
-                          });
   }
 }
 
