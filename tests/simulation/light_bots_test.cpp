@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <map>
 
 #include "arena/bot.h"
@@ -44,7 +45,7 @@ void expect_same_checks(const Report& full, const Report& light) {
   EXPECT_EQ(light["unchecked"]["events"], 0);
 }
 
-// The bots play differently, so the downlink of a single seed differs by up to 5%.
+// The bots play differently, so the downlink of a single seed differs by up to 9%.
 TEST(LightBotsTest, CauseTheTrafficOfFullBotsThroughLossAndAFailover) {
   constexpr std::uint64_t kSeedCount = 6;
   std::map<std::string, double> mean_ratios;
@@ -55,8 +56,10 @@ TEST(LightBotsTest, CauseTheTrafficOfFullBotsThroughLossAndAFailover) {
     expect_same_checks(full, light);
     for (const char* key :
          {"downlink_kbit_s", "uplink_kbit_s", "snapshot_rate_hz", "view_lag_ms"}) {
-      mean_ratios[key] +=
-          light[key]["mean"].get<double>() / full[key]["mean"].get<double>() / kSeedCount;
+      const double ratio = light[key]["mean"].get<double>() / full[key]["mean"].get<double>();
+      EXPECT_TRUE(std::string_view(key) == "downlink_kbit_s" || std::abs(ratio - 1) <= 0.03)
+          << key << " has a ratio of " << ratio;
+      mean_ratios[key] += ratio / kSeedCount;
     }
   }
   EXPECT_THAT(mean_ratios, testing::Each(testing::Pair(testing::_, testing::DoubleNear(1, 0.03))));
