@@ -20,7 +20,7 @@ inline Status check_uploads(const ControlPlaneStats& stats) {
     return {StatusCode::kUnavailable,
             "the store may lack the data of unreadable files; keep this node's disk"};
   }
-  if (stats.required_vote_count > 0) {
+  if (stats.pending_upload_count == 0 && stats.required_vote_count > 0) {
     return make_error(StatusCode::kUnavailable,
                       "the outcome of {} matches may need this node's vote; keep this node's disk, "
                       "and start the node again, or acknowledge the unresolved matches",
