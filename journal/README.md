@@ -94,6 +94,10 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The sweep of per-match consensus](sweep-0.5.md)
 - [Voters that outlive a restart, and other late findings](restored-voters.md)
 - [The lists of deleted and ported tests, and their review](test-changes/review.md)
+- [One saved tick for a finished match](saved-tick.md)
+- [Round trips and timeouts of store requests](store-round-trips.md)
+- [Noticing a restore, and what a drain owes to one](store-recovery.md)
+- [Why `ended` can become `aborted` when all its disks are rolled back](end-on-old-disks.md)
 
 ## Nodes and the fleet
 
@@ -137,6 +141,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Version 0.3 on real machines](real-machines-0.3.md)
 - [A whole region on separate machines](region.md)
 - [A server API for engines](server-c-api.md)
+- [Recovery of a busy cluster from a short fault](overload-recovery.md)
 
 ## Testing and packaging
 

@@ -1,6 +1,6 @@
 # Bugs in results that stay open
 
-The README's [known issues](../docs/known-issues.md#results-and-stored-data) name their tests. None of the fixes below is in the code.
+The README's [known issues](../README.md#results-and-stored-data) name their tests. None of the fixes below is in the code.
 
 | Bug | Why it stays |
 | --- | --- |

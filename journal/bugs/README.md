@@ -220,3 +220,84 @@
 - [A drain never ended while its target kept restarting](drain-with-restarting-target.md)
 - [A delayed write of the store's identity makes results `not_found` (open)](delayed-identity-write.md)
 - [Three sweep seeds with wrong answers from known issues (open)](late-sweep-wrong-answers.md)
+- [An abort was published before any disk had it](abort-before-fsync.md)
+- [A restore offered acknowledged results again although their holders knew better](acknowledgement-lost-in-restore.md)
+- [A backlog of results never reached a distant store](backlog-never-reached-distant-store.md)
+- [A `BroadcastPlayer` dropped events after a long frame](broadcast-drops-unpolled-events.md)
+- [Nodes answered for another incarnation than the one that owns the id](cached-owner-of-an-id.md)
+- [With little free space, the scenario checker reported a false `event_undone`](checker-ignores-archive-files.md)
+- [A commit without a standby was confirmed](cleared-standby-names-confirmed-a-commit.md)
+- [On a busy worker, a tick of 200 to 400 ms counted as a crash](core-wait-counts-as-hang.md)
+- [With a custom relevance rule, the node sent snapshots that no client could decode](custom-rule-empty-baseline.md)
+- [A dead WebSocket to the primary was never replaced](dead-websocket.md)
+- [A demo's listener got the changes of internal page types](demo-page-changes.md)
+- [A witness over 100 ms away never became a voter](distant-witness.md)
+- [`doctor` counted an asynchronous standby](doctor-counts-asynchronous-standby.md)
+- [`doctor` named the API's certificate when the players' one had expired](doctor-names-wrong-certificate.md)
+- [A node that was down until its match was pruned could not finish a drain](drain-after-prune.md)
+- [A drain exited with 0 although a match needed its disk](drain-discards-vote.md)
+- [A broadcast was lost in a drain after an abort, or never ended](end-of-aborted-broadcast.md)
+- [A player's name aborted a C# match, and engines got other bytes than a command had](engine-text-and-bytes.md)
+- [Filtered reads of one match made other matches fail over](event-reads-delay-ticks.md)
+- [A restore lost the event types of a build that was newer than the backup](event-types-after-restore.md)
+- [One spectator aborted a match by crashing its game three times](evicted-player-aborts-match.md)
+- [The example backend never repeated a failed settlement while matches kept finishing](example-backend-retries.md)
+- [A match whose etcd record expired during the upgrade stayed `running`](expired-reservation.md)
+- [An exported demo had other events than its viewer](exported-demo-events.md)
+- [Live objects were reported as despawned soon after a join](false-despawn-after-join.md)
+- [Readers of the feed exhausted a node's memory](feed-readers-exhausted-memory.md)
+- [The feed returned a result after its acknowledgement](feed-returned-acknowledged-result.md)
+- [Filtered lists failed in a LATIN1 database](filtered-list-failed-in-latin1.md)
+- [A finished drain exited with 3](finished-drain-status.md)
+- [A flapping standby left hundreds of copies, which blocked results](flapping-standby-left-hundreds-of-copies.md)
+- [A full store gave no feed](full-store-gave-no-feed.md)
+- [Zombies at process 1, a lost OOM score, and games that a terminal stopped](game-process-surroundings.md)
+- [After a prune, `migrate` dropped results and reservations, and exited with 0](import-after-prune.md)
+- [A confirmed kick was dropped if its player had just crashed the game](kick-during-game-crash.md)
+- [A kick that waited for a lagging standby held up all later requests](kick-holds-later-requests.md)
+- [A large result could not be acknowledged](large-result-could-not-be-acknowledged.md)
+- [Replies of certain sizes timed out behind a TLS terminator](large-tls-records-timed-out.md)
+- [A session that ended during a large snapshot never got its last events](last-events-behind-a-snapshot.md)
+- [A late primary sent fewer than 20 snapshots per second](late-primary-below-minimum-rate.md)
+- [Layouts did not survive what the product said](layout-promises.md)
+- [A timer aborted a match that had finished](link-timeout-aborts-finished-match.md)
+- [The list omitted confirmed matches, and showed outdated phases in recovery mode](list-omits-confirmed-match.md)
+- [A long failure timeout blocked creations](long-failure-timeout.md)
+- [Players went on playing an aborted match](minority-plays-after-abort.md)
+- [A node never left a writable server that was not its store](node-stayed-on-wrong-server.md)
+- [One of two players forced a handover every 2 s](one-player-forced-handovers.md)
+- [One player took all WebSockets and descriptors of a node](one-player-takes-websockets.md)
+- [Reads of event pages delayed a token by 10 s](pages-delay-other-responses.md)
+- [Error messages quoted the password of a URL](password-in-error.md)
+- [A paused node brought pruned results back](paused-node-revives-pruned-match.md)
+- [Behind a pooler, nodes ran each other's statements](pooler-mixed-up-statements.md)
+- [The manual's PostgreSQL set-up refused the manual's restore, and servers in other subnets](postgresql-access-rules.md)
+- [The avatar's arrays were zero in the predicted world](predicted-avatar-array.md)
+- [`store prune` in recovery mode made the store refuse results that were not uploaded yet](prune-in-recovery-mode.md)
+- [`store status` listed nodes as reconciled that had reported nothing to the restored store](reconciled-with-another-database.md)
+- [A relative path in `store.url` started at the working directory](relative-store-path.md)
+- [A custom relevance rule cost the same at any snapshot rate](relevance-cost-was-not-shed.md)
+- [The node repeated a crashing command until the match was aborted](repeated-crashing-command.md)
+- [A restored row of a pruned match hid the later match of its id](restored-pruned-row.md)
+- [A restore lost the unacknowledged results of nodes that had drained with status 0](retired-nodes-and-restore.md)
+- [Concurrent rosters filled a match's queue with their own repeats](roster-repeats-fill-queue.md)
+- [Two reads of a running match's events needed the store](running-events-need-the-store.md)
+- [Clients, event pages and results disagreed on which events were saved](saved-tick.md)
+- [Quotes, a comment or white space became part of a secret](secret-file-syntax.md)
+- [A takeover waited for a standby that could only send](send-only-standby.md)
+- [`systemctl stop` crashed the games on .NET](service-stop-crashes-engines.md)
+- [A short fault collapsed a busy cluster](short-fault-collapsed-a-busy-cluster.md)
+- [A decoded page of one event counted as a read of the last](short-page-counts-as-last.md)
+- [One player kept an ended match on its nodes](slow-acknowledgements-after-the-end.md)
+- [A second path with a small MTU ended a healthy session](small-second-path.md)
+- [A seat's next holder was sent the despawns of objects that only the previous one saw](stream-of-previous-seat-holder.md)
+- [With two paths, a snapshot that took a second never arrived](two-paths-restart-transfer.md)
+- [`UdpClient` could not search for replicas](udp-client-cannot-search.md)
+- [After an unannounced restore, a chosen id was `not_found` or started a second match](unannounced-restore.md)
+- [Three protocols had changed since 746c1906 without a new version](unraised-protocol-versions.md)
+- [An unread standard output evicted players and aborted the match](unread-game-output.md)
+- [`min_free_seats` listed unresolved matches](unresolved-match-had-free-seats.md)
+- [A match of AI players, or with a long reservation, deleted its own result](unused-match-deletes-result.md)
+- [A filtered read with `wait_s` held its first event until it had scanned the match](wait-delays-first-event.md)
+- [A browser with 1.5 kB of cookies could not open a WebSocket](websocket-with-cookies.md)
+- [CI failed on a full disk](ci-on-a-full-disk.md)

@@ -7,3 +7,6 @@
 | End-to-end tests that start a node or `doctor` | They set `journal.min_free_mib` to 1. | They are not about free space, and failed when other jobs filled the disk. |
 
 An independent, model-run review found each of these as strict as before.
+
+Not reviewed: `NodeStopTest.UncordonedNodeTakesMatchesOnItsIdleWorkersAndCanStopAgain` waits for its free slot, instead of expecting it
+within 2 s, which was a bound on speed.

@@ -121,7 +121,7 @@ struct MatchConfig : RecordIdentity, ReplicaConfiguration, MatchOutcome {
 // A crash of a primary's game after `tick`, its last complete one.
 struct GameCrash {
   Tick tick = 0;
-  // The frame after `tick` evicts this player. After a crash in a join, it is make_join_crash_key.
+  // The make_crash_key of its cause, or a seat that the frame after `tick` evicts.
   PlayerIndex player = kNoPlayer;
 
   TICKWIRE_FIELDS(tick, player)

@@ -50,8 +50,11 @@ TEST_F(NodeStopTest, UncordonedNodeTakesMatchesOnItsIdleWorkersAndCanStopAgain) 
   ASSERT_TRUE(cluster->wait_until_node_ready(0).is_ok());
   call_api<AppliedTick>(0, EndMatchRequest{"m"});
   std::this_thread::sleep_for(2s);  // A cordoned node would now exit.
-  EXPECT_THAT(run_api_command(0, {"status", "--node"}),
-              exits_with(0, "is ready; free match slots: 1\n"));
+  CommandResult status;
+  EXPECT_TRUE(wait_until([&] {
+    status = run_api_command(0, {"status", "--node"});
+    return testing::Value(status, exits_with(0, "is ready; free match slots: 1\n"));
+  })) << status.output;
   const WorkerPage page = call_api<WorkerPage>(1, ListWorkersRequest());
   EXPECT_EQ(std::ranges::count_if(page.workers,
                                   [](const WorkerStatus& worker) {

@@ -1,4 +1,4 @@
-// Scenarios that break a promise through a bug in docs/known-issues.md. A change of timing
+// Scenarios that break a promise through a known issue of README.md. A change of timing
 // can let one seed pass, so each promise is asserted for a range of seeds.
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-// Expected-to-fail tests, for the bugs in docs/known-issues.md.
+// Expected-to-fail tests, for the known issues in README.md.
 #pragma once
 
 #include <gtest/gtest-spi.h>
@@ -22,7 +22,7 @@ inline void expect_known_failure(const std::function<void()>& assert_promise) {
     }
   }
   ADD_FAILURE() << "The promise holds. If the bug is fixed, make this a normal test, and remove "
-                   "the bug from docs/known-issues.md.";
+                   "the bug from the known issues in README.md.";
 }
 
 }  // namespace tickwire::test
