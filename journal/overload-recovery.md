@@ -39,6 +39,9 @@ run. Each figure is one run. The runs of a row alternated, and were made before 
 
 The full collapse did not occur on this host in those two runs of the earlier commit. It did for several seconds in two runs with a steal of 25%.
 
+The final rules ran only with a busier host. With a steal of 3 to 14%, 216 and 224 small matches got 57 to 60 views/s after the pause. With 20 to 36%,
+they got 25 to 51, with further takeovers. The 24 full matches got 54.4 snapshots/s, and a view lag of 135 ms at p99.9, against 116 ms in the table's run.
+
 Most rules were measured only together. These were measured alone, in the simulator unless stated:
 
 | Change | Without | With |
@@ -65,7 +68,8 @@ Most rules were measured only together. These were measured alone, in the simula
 ## Left open
 
 - Seconds with fewer than 20 snapshots remain right after a fault that leaves too little CPU time.
-- If the ticks alone do not fit, a round of all replicas can take more than 50 ms, and a client then gets fewer than 20 snapshots.
+- If a round of all replicas takes more than 50 ms, a client gets fewer than 20 snapshots per second.
 - A worker that is behind, and cannot send to its clients, keeps its matches unless the balancer finds room for them.
 - With forks of 25 ms, some simulated seeds still have a second wave of takeovers before they recover.
+- A burst of creations, as in `scenarios/overload.toml`, still gives seconds with fewer than 20 snapshots on real processes.
 - Drains, several workers per node and loads above 100% have not been mapped on real processes.

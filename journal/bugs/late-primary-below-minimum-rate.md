@@ -2,7 +2,7 @@
 
 **Found by** an independent, model-run test of the system's limits.
 
-**How it showed.** With ticks of 30 ms, clients got 11 snapshots/s. It is now 20.
+**How it showed.** With ticks of 30 ms, clients got 11 snapshots/s. It is now 20. Simulated workers with too many ticks sent 9 to 10, and now 20.
 
 **Cause.** The rate limit and the minimum were counted in ticks. A worker that was over 100 ms behind also went down to 10 on purpose.
 

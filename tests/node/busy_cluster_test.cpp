@@ -139,7 +139,7 @@ TEST_F(BusyClusterTest, PrimaryThatRunsHalfOfItsTicksSendsTheMinimumRate) {
 
 TEST_F(BusyClusterTest, WorkersThatFallBehindSendTheMinimumRate) {
   ASSERT_NO_FATAL_FAILURE(start_matches(3, kFullMatchCosts, 24, 4));
-  set_conditions_of_all_nodes({.extra_tick_cost = 500us});
+  set_conditions_of_all_nodes({.extra_tick_cost = 1600us});
   cluster->run_for(2s);
   EXPECT_THAT(count_views(3s), Each(Ge(3 * 20U - 1)));
 }
