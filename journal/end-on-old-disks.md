@@ -1,7 +1,7 @@
 # Why `ended` can become `aborted` when all its disks are rolled back
 
 An independent, model-run test copied the disks of a match's two voters, stopped the store, ended the match, and restarted both nodes from the
-copies. The clients had been told `match_ended`, and recovery then published `aborted`. This is an argument for review, not a fix.
+copies. The clients had been told `match_ended`, and recovery then published `aborted`. This is no fix, but an argument that none exists. An independent, model-run review agrees with it.
 
 ## The argument
 

@@ -39,7 +39,9 @@ copied at T, the match saves further events without reaching the store, the mach
 store then have the same bytes in both runs, so the results are equal. The second lacks saved events and must have the flag, so the first has it
 too. Clearing it once every replica has uploaded gives the wrong answer that
 `ResultLimitTest.ResultFromDisksThatWereRestoredFromBackupsSaysThatItMayLackEvents` forbids. Only a counter outside the disks that is written
-before each release could tell the runs apart, which would put the store into every tick with an event.
+before each release could tell the runs apart, which would put the store or a hardware counter into every tick with an event.
+The premise is that the flag is promised for restored disks too, although the second run exceeds the tolerated losses. The argument covers only
+the loss of every node that saw the later ticks. An independent, model-run review agrees with it.
 
 ## The checker
 

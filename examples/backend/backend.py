@@ -227,7 +227,7 @@ class Ticket:
 
 class Matchmaker:
     """Keeps its tickets only in memory. After a crash the players ask again, and a match that
-    nobody has joined ends and acknowledges itself."""
+    nobody has joined ends by itself. Its result is acknowledged from the feed."""
 
     def __init__(self, api: TickwireApi, match_size: int, fill_time_s: float, parameters: Json):
         self.api = api

@@ -8,5 +8,5 @@
 
 An independent, model-run review found each of these as strict as before.
 
-Not reviewed: `NodeStopTest.UncordonedNodeTakesMatchesOnItsIdleWorkersAndCanStopAgain` waits for its free slot, instead of expecting it
+Also reviewed: `NodeStopTest.UncordonedNodeTakesMatchesOnItsIdleWorkersAndCanStopAgain` waits for its free slot, instead of expecting it
 within 2 s, which was a bound on speed.

@@ -182,6 +182,7 @@ TEST_F(LayoutTest, ZoneThatHasReturnedIsUsedAgainAtOnce) {
     cluster->run_for(1s);
     restart_stopped_nodes();
     cluster->run_for(5s);
+    EXPECT_FALSE(is_degraded()) << zone;
     MatchConfig record = read_record();
     record.witnesses.clear();
     EXPECT_THAT(count_voters_by_zone(record), testing::SizeIs(kZoneCount)) << zone;

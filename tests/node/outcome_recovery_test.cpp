@@ -293,6 +293,9 @@ TEST_F(OldDisksKnownIssueTest, EndHoldsAfterEveryDiskIsReplacedByAnOlderCopy) {
   set_all_conditions({});
   restart_stopped_nodes();
   ASSERT_TRUE(cluster->run_until([&] { return read_record().is_final(); }, 10s));
+  cluster->run_for(5s);
+  EXPECT_TRUE(read_phase() == MatchPhase::kEnded ||
+              call<MatchResult>(GetResultRequest{"m"}).may_lack_events);
   expect_known_failure([&] { EXPECT_EQ(read_phase(), MatchPhase::kEnded); });
 }
 

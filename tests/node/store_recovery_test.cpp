@@ -64,6 +64,9 @@ TEST_F(StoreRecoveryTest, PassOfThePreviousDatabaseDoesNotCount) {
     });
     cluster->run_for(10s);
     EXPECT_THAT(read_state().reconciled_nodes, IsEmpty());
+    drop_reports();  // The nodes now learn of the mode.
+    cluster->run_for(10s);
+    EXPECT_THAT(read_state().reconciled_nodes, IsEmpty());
     cluster->get_store().set_interceptor({});
     cluster->run_for(10s);
     EXPECT_THAT(read_state().reconciled_nodes, SizeIs(3));

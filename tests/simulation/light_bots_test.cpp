@@ -57,8 +57,7 @@ TEST(LightBotsTest, CauseTheTrafficOfFullBotsThroughLossAndAFailover) {
     for (const char* key :
          {"downlink_kbit_s", "uplink_kbit_s", "snapshot_rate_hz", "view_lag_ms"}) {
       const double ratio = light[key]["mean"].get<double>() / full[key]["mean"].get<double>();
-      EXPECT_TRUE(std::string_view(key) == "downlink_kbit_s" || std::abs(ratio - 1) <= 0.03)
-          << key << " has a ratio of " << ratio;
+      EXPECT_NEAR(ratio, 1, std::string_view(key) == "downlink_kbit_s" ? 0.1 : 0.03) << key;
       mean_ratios[key] += ratio / kSeedCount;
     }
   }

@@ -456,6 +456,11 @@ TEST_F(PostgresTest, ReplyOfAnySizeArrivesInLargeTlsRecords) {
   settings["sslmode"] = "require";
   settings["channel_binding"] = "disable";
   const auto connection = *PostgresConnection::connect(settings);
+  for (int row_count = 10; row_count < 60; ++row_count) {
+    const std::string sql =
+        fmt::format("SELECT repeat('x', 1000) FROM generate_series(1, {})", row_count);
+    ASSERT_EQ(connection->query_text(sql).get_status().get_message(), "") << row_count;
+  }
   // After a part of the third row, libpq's buffer has no room for the whole second record.
   for (int row_bytes = 5800; row_bytes < 6600; row_bytes += 40) {
     const std::string sql =

@@ -33,7 +33,9 @@ Explanation explain_abort(const RunState& state, const TrackedMatch& match, Time
     return {};
   }
   const TimeInterval interval{match.end_time - kMaxAbortDelay, time};
-  if (state.options.allows_aborts || match.abort_reason.starts_with("the backend aborted") ||
+  const bool was_requested =
+      time > match.end_request_time && match.abort_reason.starts_with("the backend aborted");
+  if (state.options.allows_aborts || was_requested ||
       has_lost_too_many_replicas(state, match, interval) ||
       was_majority_killed_or_partitioned(state, match, interval)) {
     return {.is_beyond_failure_model = true};
