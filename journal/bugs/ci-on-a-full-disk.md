@@ -10,6 +10,6 @@ once it is linked. `scripts/test.sh` checks the free space at its start and befo
 about that limit, set it to 1 MiB.
 
 While several checkouts shared a cache, ccache also returned the precompiled header of another edit. It hashes an outdated one that is about
-to be rebuilt, so `scripts/run_ccache.sh` deletes that first.
+to be rebuilt, and ignores a changed comment. So `scripts/run_ccache.sh` deletes that file first, and uses the depend mode.
 
 **Test.** `CommandLineTest.DoctorRefusesAStoreThatIsEmptyUnreplicatedOrOfAnotherCluster` and the three others, on a small file system.
