@@ -6,4 +6,4 @@
 
 **Fix.** A path below the minimum is exchanged, and then counts as inactive. The session ends only without another path.
 
-**Test.** `TwoPathsTest.PathWithATooSmallMtuEndsNoSession`.
+**Test.** `LargeWorldTwoPathsTest.PathWithATooSmallMtuEndsNoSession`.

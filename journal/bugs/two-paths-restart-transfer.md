@@ -10,4 +10,4 @@ The first guess, that the transfer's queue raised the round trip, was wrong: a f
 
 **Cost.** A path that fails during such a transfer is left after 1 s instead of 200 ms.
 
-**Test.** `LargeWorldTwoPathsTest.SnapshotThatTakesASecondArrives`.
+**Test.** `LargeWorldTwoPathsTest.SlowSnapshotIsCompletedOnItsPath`. Without the fix it sees one exchange, not the endless series of real processes.

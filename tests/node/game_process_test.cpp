@@ -335,46 +335,28 @@ INSTANTIATE_TEST_SUITE_P(GameKinds, GameProcessTest,
                          testing::Values(GameKind::kStateFrames, GameKind::kInputFrames,
                                          GameKind::kLargeSave));
 
-// Shows another half of the objects every second.
+// Shows another quarter of the objects in each tick at the start of every second.
 class RoomRule final : public RelevanceRule {
   void select_objects(const World& world, PlayerIndex /*viewer*/, ObjectMask& mask) const override {
-    for (std::size_t index = 0; index < world.get_layout().index_count; ++index) {
-      if (index % 8 == 0 || index % 2 == world.get_tick() / 60 % 2) {
-        mask.set(index);
-      }
+    const Tick room = std::min<Tick>(world.get_tick() % 60, 40) % 4;
+    for (std::size_t index = room; index < world.get_layout().index_count; index += 4) {
+      mask.set(index);
     }
   }
 };
 
-// Gives every ball a random position in eight ticks of each second.
-class ScatteringGame : public TestGame {
- public:
-  using TestGame::TestGame;
-
-  void step(TickContext& context) override {
-    TestGame::step(context);
-    World& world = context.get_world();
-    world.for_each(get_test_schema().ball, [&](ObjectId ball) {
-      if (world.get_tick() % 60 < 8) {
-        world.set(ball, get_test_schema().ball_x, context.get_random().draw_int(0, 1 << 30));
-      }
-    });
-  }
-};
-
 TEST_F(ClusterTest, SnapshotsOfACustomRuleDecodeAfterAMassChange) {
-  game.create_match = [create_setup =
-                           make_test_game<ScatteringGame>().create_match](const MatchInfo& info) {
+  game.create_match = [create_setup = game.create_match](const MatchInfo& info) {
     Result<MatchSetup> setup = create_setup(info);
     setup->relevance = std::make_shared<RoomRule>();
     return setup;
   };
   start_cluster({.cluster = {.node_count = 3}});
   MatchSpec spec = make_test_spec("m");
-  spec.parameters["ball_count"] = 1000.0;
+  spec.parameters["ball_count"] = 1200.0;
   call<MatchStatus>(CreateMatchRequest{spec});
   SimulatedClient& player = join_match({"m", "alice"});
-  player.set_link({.rtt_ms = 200, .loss_percent = 0});
+  player.set_link({.rtt_ms = 200, .reorder_percent = 0, .loss_percent = 0});
   cluster->run_for(10s);
   const ClientStats stats = player.get_client().get_stats(cluster->get_time());
   EXPECT_EQ(stats.undecodable_snapshot_count, 0U);

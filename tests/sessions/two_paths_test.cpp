@@ -1,4 +1,6 @@
 // Clients with a second path.
+#include <set>
+
 #include "sessions/session_checks.h"
 #include "transport/packet_cipher.h"
 
@@ -150,27 +152,36 @@ TEST_F(TwoPathsTest, EventBacklogSurvivesChangesOfTheMainPathUnderLoss) {
   expect_complete_history(cluster, client);
 }
 
-TEST_F(TwoPathsTest, PathWithATooSmallMtuEndsNoSession) {
-  LinkOptions small_link = make_clean_link(20);
+TEST(LargeWorldTwoPathsTest, PathWithATooSmallMtuEndsNoSession) {
+  SessionCluster cluster(make_spec(6000));
+  LinkOptions small_link = make_clean_link(40);
   small_link.mtu = 700;
-  SessionClient& client = join_client(make_clean_link(120), small_link);
-  cluster.backend_commands = {make_event_storm_command(3000)};
-  cluster.run_for(20s);
+  SessionClient& client = cluster.add_client("alice", make_clean_link(120));
+  client.second_link.emplace(small_link, 2, cluster.now);
+  ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 5s));
+  cluster.run_for(2s);
+  for (int second = 0; second < 20; ++second) {
+    cluster.backend_commands = {make_event_storm_command(50)};
+    cluster.run_for(1s);
+  }
   ASSERT_TRUE(client.is_connected());
   expect_complete_history(cluster, client);
 }
 
-class LargeWorldTwoPathsTest : public TwoPathsTest {
- protected:
-  LargeWorldTwoPathsTest() : TwoPathsTest(make_spec(20000)) {}
-};
-
-TEST_F(LargeWorldTwoPathsTest, SnapshotThatTakesASecondArrives) {
-  const LinkOptions link{.rtt_ms = 60, .loss_percent = 0, .downlink_kbit_s = 1000};
+TEST(LargeWorldTwoPathsTest, SlowSnapshotIsCompletedOnItsPath) {
+  SessionCluster cluster(make_spec(20000));
+  const LinkOptions link{.rtt_ms = 60, .loss_percent = 0, .downlink_kbit_s = 250};
   SessionClient& client = cluster.add_client("alice", link);
   client.second_link.emplace(link, 2, cluster.now);
-  client.submits_inputs = false;  // As the library's client before its first view.
-  EXPECT_TRUE(cluster.run_until([&] { return !client.views.empty(); }, 5s));
+  cluster.run_for(1s);  // Until then, the session overestimates the rate and sends no paced shards.
+  std::set<Address> destinations;
+  cluster.observe_downlink = [&](const auto& /*replica*/, const RecordedDatagram& sent) {
+    if (is_snapshot_start(sent.bytes)) {
+      destinations.insert(sent.destination);
+    }
+  };
+  EXPECT_TRUE(cluster.run_until([&] { return !client.views.empty(); }, 20s));
+  EXPECT_EQ(destinations.size(), 1);
 }
 
 class CappedTwoPathsTest : public TwoPathsTest {
