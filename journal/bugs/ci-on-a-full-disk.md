@@ -12,4 +12,5 @@ about that limit, set it to 1 MiB.
 While several checkouts shared a cache, ccache also returned the precompiled header of another edit. It hashes an outdated one that is about
 to be rebuilt, and ignores a changed comment. So `scripts/run_ccache.sh` deletes that file first, and uses the depend mode.
 
-**Test.** `CommandLineTest.DoctorRefusesAStoreThatIsEmptyUnreplicatedOrOfAnotherCluster` and the three others, on a small file system.
+**Test.** Each of the four tests passed once on a file system of 250 MiB. Four tests at a time still fill 120 MiB and fail, which the
+check of the free space prevents.

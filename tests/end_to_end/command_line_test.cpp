@@ -266,10 +266,14 @@ TEST_F(CommandLineTest, DoctorPassesOnALocalClusterAndFailsWithoutItsStore) {
 
 TEST_F(CommandLineTest, DoctorChecksTheBindAddresses) {
   start_cluster({.node_count = 1});
-  const std::vector<std::string> settings{
-      "--store-url",     cluster->get_store_url(),     "--store-require-synchronous-standby=false",
-      "--key-directory", cluster->get_key_directory(), "--data-directory",
-      get_path()};
+  const std::vector<std::string> settings{"--store-url",
+                                          cluster->get_store_url(),
+                                          "--store-require-synchronous-standby=false",
+                                          "--key-directory",
+                                          cluster->get_key_directory(),
+                                          "--data-directory",
+                                          get_path(),
+                                          kLowSpaceLimit};
 
   EXPECT_THAT(run_line("doctor --peer-bind=203.0.113.10:7500", settings),
               exits_with(1, "peer.bind is 203.0.113.10:7500, but must be an address of this"));
