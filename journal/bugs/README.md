@@ -55,6 +55,7 @@
 - [Live objects were reported as despawned after a join](false-despawn.md)
 - [A despawned id named a new object](object-id-wrap.md)
 - [A predicted spawn was confirmed with an older object](spawn-key-wrap.md)
+- [A change in one field's statistics sent a whole type again](demotion-resent-type.md)
 - [Rewind differed from what the client drew](rewind-mismatch.md)
 - [Assigning a World made the standbys diverge](world-assignment.md)
 - [The API hung with 128 connections, and senders without a credential could occupy it](api-event-loop.md)

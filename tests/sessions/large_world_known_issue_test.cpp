@@ -62,7 +62,7 @@ TEST(LargeWorldKnownIssueTest, ClientGetsDeltasAfterAFullSnapshotThatTakesOver12
   expect_known_failure([&] { EXPECT_GE(client.views.size(), 3 * 20U); });
 }
 
-TEST(LargeWorldKnownIssueTest, ChangeOfAFieldsStatisticsResendsNoUnchangedObject) {
+TEST(LargeWorldTest, ChangeOfAFieldsStatisticsResendsNoUnchangedObject) {
   SessionCluster cluster(make_spec(16000, 0), 1, make_test_game<AlternatingGame>());
   SessionClient& client = cluster.add_client("alice");
   client.submits_inputs = false;
@@ -74,7 +74,7 @@ TEST(LargeWorldKnownIssueTest, ChangeOfAFieldsStatisticsResendsNoUnchangedObject
   ASSERT_TRUE(client.is_connected());
   ASSERT_TRUE(std::ranges::all_of(client.views, &ViewRecord::has_baseline));
   const ViewRecord largest = std::ranges::max(client.views, {}, &ViewRecord::payload_size);
-  expect_known_failure([&] { EXPECT_LT(largest.payload_size, full_size / 2); });
+  EXPECT_LT(largest.payload_size, full_size / 2);
 }
 
 TEST(LargeWorldKnownIssueTest, ClientWithALowFrameRateDecodesEveryDeltaAfterAFailover) {

@@ -411,10 +411,12 @@ TEST_F(CodecTest, ViewsStayExactWhenAFieldChangesBetweenChainedAndDirect) {
     baseline = *decoder.get_acknowledged_tick();
     if (tick == 399) {
       EXPECT_LT(snapshot.payload.size(), 250) << "one delta of 100 values, and not eight";
+      EXPECT_THAT(encoder.get_division(), testing::Contains(testing::Ne(std::byte{0})));
     }
     max_quiet_size = tick > 500 ? std::max(max_quiet_size, snapshot.payload.size()) : 0;
   }
-  EXPECT_GT(max_quiet_size, 400) << "a chunk must have added the objects again";
+  EXPECT_THAT(encoder.get_division(), testing::Each(std::byte{0})) << "the field must be chained";
+  EXPECT_LT(max_quiet_size, 400) << "no chunk may add the objects again";
 }
 
 TEST_F(CodecTest, PrivateFieldsFollowChangesOfOwnerAndGroup) {

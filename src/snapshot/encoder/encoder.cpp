@@ -151,7 +151,7 @@ struct SnapshotEncoder::State {
         ByteWriter(description).write_varint(division.formats.get_direct_columns(other));
       }
       if ((current & ~selected) != 0) {
-        division.demotion_ticks[type.id.index] = history.get_newest_world().get_tick();
+        division.demotion_tick = history.get_newest_world().get_tick();
       }
     }
   }

@@ -121,7 +121,7 @@ void ViewPlanner::plan_view(ClientView& view, const SnapshotRequest& request, Ch
     view.stream->discard_before(tick - std::min(tick, kMaxBaselineAge));
     const std::span boundaries = view.stream->get_boundaries();
     if (!boundaries.empty() && !boundaries.back().is_standalone &&
-        boundaries.back().tick + 1 == tick) {
+        boundaries.back().tick + 1 == tick && boundaries.back().tick >= division_.demotion_tick) {
       plan_stream_chunk(view, window, lists);
     }
     return;
@@ -176,7 +176,8 @@ void ViewPlanner::trim_stream(const ClientView& view, const SnapshotRequest& req
     stream.clear();
     return;
   }
-  if (!is_too_long()) {
+  const bool precedes_demotion = newest_tick < division_.demotion_tick;
+  if (!precedes_demotion && !is_too_long()) {
     return;
   }
   // The client may have any view that the stream is about to lose.
@@ -186,7 +187,7 @@ void ViewPlanner::trim_stream(const ClientView& view, const SnapshotRequest& req
   if (request.baseline && !stream.find_boundaries(*request.baseline).empty()) {
     stream.discard_before(*request.baseline);
   }
-  if (is_too_long()) {
+  if (precedes_demotion || is_too_long()) {
     stream.clear();
   }
 }
@@ -211,14 +212,6 @@ void ViewPlanner::plan_stream_chunk(ClientView& view, ChangeWindow& window,
   chunk.previous = view.stream->get_visible();
   HWY_DYNAMIC_DISPATCH(compute_kept)
   (view.visible, chunk.previous.data(), window.get_replaced(chunk.age).data(), chunk.kept.data());
-  if (view.stream->format_version != division_.version) {
-    // A client may lack the previous values of a column that was direct.
-    for (const TypePlan& type : history_.get_plan().types) {
-      if (division_.demotion_ticks[type.id.index] > boundaries.back().tick) {
-        std::ranges::fill(get_blocks(chunk.kept, type.range), 0);
-      }
-    }
-  }
   chunk.additions =
       HWY_DYNAMIC_DISPATCH(list_additions)(view.visible, chunk.kept.data(), lists.additions);
 }

@@ -12,11 +12,13 @@ namespace tickwire {
 // The division of the columns into chained and direct ones, and when it has changed.
 struct ColumnDivision {
   explicit ColumnDivision(const CodecPlan& plan)
-      : formats(plan), demotion_ticks(plan.types.size()), direct_objects(plan.block_count) {}
+      : formats(plan), direct_objects(plan.block_count) {}
 
   RecordFormats formats;
   std::uint32_t version = 0;
-  std::vector<Tick> demotion_ticks;           // By type: when a direct column last became chained.
+  // When a direct column last became chained. A client may lack its values at an earlier boundary,
+  // so no chunk of a stream may start there.
+  Tick demotion_tick = 0;
   std::vector<std::uint64_t> direct_objects;  // The indices of the types with direct columns.
   std::vector<std::uint16_t> direct_blocks;   // The words of `direct_objects` that are not zero.
 };
