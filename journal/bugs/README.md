@@ -302,3 +302,5 @@
 - [A filtered read with `wait_s` held its first event until it had scanned the match](wait-delays-first-event.md)
 - [A browser with 1.5 kB of cookies could not open a WebSocket](websocket-with-cookies.md)
 - [CI failed on a full disk](ci-on-a-full-disk.md)
+- [A client took its primary's catch-up for a drift of its clock](catch-up-taken-for-drift.md)
+- [A client whose clock ran 7% fast did not interpolate for its first 10 s](fast-clock-at-join.md)

@@ -95,7 +95,7 @@ DatagramFault ClientSession::handle_datagram(const Address& source, ByteSpan dat
     if (snapshot->baseline_tick > newest_tick_) {
       early_snapshots_.add_snapshot(*std::exchange(snapshot, std::nullopt));
     } else {
-      record_snapshot(message.tick, now);
+      record_snapshot(message, now);
     }
   }
   return DatagramFault::kNone;
@@ -170,15 +170,16 @@ void ClientSession::handle_referral(const ConnectReply& referral, TimePoint now)
   }
 }
 
-void ClientSession::record_snapshot(Tick tick, TimePoint now) {
+void ClientSession::record_snapshot(const ServerMessage& message, TimePoint now) {
   snapshot_gap_ +=
       (std::min<Duration>(now - snapshot_time_, 2 * snapshot_gap_ + tick_period_) - snapshot_gap_) /
       8;
-  newest_tick_ = tick;
+  newest_tick_ = message.tick;
   snapshot_time_ = now;
   is_event_lane_blocked_ = false;
   is_stalled_ = now - get_probe_start_time() >= kStallDelay;
-  clock_.record_arrival(tick, now, std::chrono::milliseconds(link_status_.round_trip_ms));
+  clock_.record_arrival(message.tick, now, std::chrono::milliseconds(link_status_.round_trip_ms),
+                        std::chrono::milliseconds(message.send_delay_ms));
   inputs_.set_clock_rate(clock_.get_rate_estimator().get_rate());
 }
 

@@ -50,7 +50,7 @@ class ClientSession {
   void handle_standby_message(ReplicaChannel& channel, const ServerMessage& message, TimePoint now);
   void handle_indirect_reason(DisconnectReason reason, TimePoint now);
   void handle_primary_message(const ServerMessage& message, TimePoint now);
-  void record_snapshot(Tick tick, TimePoint now);
+  void record_snapshot(const ServerMessage& message, TimePoint now);
 
   [[nodiscard]] ClientMessage make_message() const;
   void send_with_inputs(ReplicaChannel& channel, ClientMessage message, PathSinks sinks,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 #include <utility>
 
 namespace tickwire {
@@ -10,6 +11,8 @@ namespace {
 constexpr Duration kIntervalDuration = 500ms;
 // The clock's offset and the input lead absorb a smaller drift, and jitter can imitate it.
 constexpr double kMinDrift = 0.01;
+// With fewer slopes than the ring holds, from this number on, the minimum is larger in proportion.
+constexpr std::size_t kMinSlopeCount = 5;
 constexpr double kMaxDrift = 0.15;
 // If the round trip changes by this share of the apparent drift, the cause is a queue.
 constexpr double kMaxQueueShare = 0.5;
@@ -30,9 +33,14 @@ void ClockRateEstimator::record_arrival(Duration server_time, Duration round_tri
   previous_interval_ = std::exchange(interval_, Interval{now, origin, round_trip_time});
 }
 
-double ClockRateEstimator::find_median(SlopeRing slopes) {
-  std::ranges::sort(slopes);
-  return slopes[slopes.size() / 2];
+std::size_t ClockRateEstimator::count_slopes() const {
+  return std::min(slope_count_, origin_slopes_.size());
+}
+
+double ClockRateEstimator::find_median(SlopeRing slopes) const {
+  const std::size_t count = count_slopes();
+  std::ranges::sort(std::span(slopes).first(count));
+  return (slopes[(count - 1) / 2] + slopes[count / 2]) / 2;
 }
 
 void ClockRateEstimator::record_slopes(const Interval& earlier, const Interval& later) {
@@ -47,8 +55,10 @@ void ClockRateEstimator::record_slopes(const Interval& earlier, const Interval& 
 
 void ClockRateEstimator::update_rate(TimePoint now) {
   const double drift = find_median(origin_slopes_);
-  const bool is_drifting =
-      std::abs(drift) >= kMinDrift && find_median(round_trip_slopes_) / drift < kMaxQueueShare;
+  const double min_drift =
+      kMinDrift * static_cast<double>(origin_slopes_.size()) / static_cast<double>(count_slopes());
+  const bool is_drifting = slope_count_ >= kMinSlopeCount && std::abs(drift) >= min_drift &&
+                           find_median(round_trip_slopes_) / drift < kMaxQueueShare;
   correction_ = correct_time(now) - now;
   rate_change_time_ = now;
   rate_ = is_drifting ? 1 - std::clamp(drift, -kMaxDrift, kMaxDrift) : 1;

@@ -9,11 +9,11 @@
 namespace tickwire {
 
 // Takes the median drift of the shortest delay per interval, so that neither jitter nor a change of
-// the route, a failover or a short backlog counts as drift. A queue that grows steadily also
-// lengthens the round trip, which drift does not.
+// the route or a failover counts as drift. A queue that grows steadily also lengthens the round
+// trip, which drift does not.
 class ClockRateEstimator {
  public:
-  // `server_time` is the scheduled time of a tick that has arrived at `now`, since tick 0.
+  // `server_time` is the send time of a snapshot that has arrived at `now`, since tick 0.
   // `round_trip_time` is the server's latest measurement.
   void record_arrival(Duration server_time, Duration round_trip_time, TimePoint now);
   // Returns the server's seconds per second of the client. It is exactly 1 for an ordinary clock.
@@ -29,7 +29,8 @@ class ClockRateEstimator {
   };
   using SlopeRing = std::array<float, 21>;
 
-  static double find_median(SlopeRing slopes);
+  [[nodiscard]] std::size_t count_slopes() const;
+  [[nodiscard]] double find_median(SlopeRing slopes) const;
   void record_slopes(const Interval& earlier, const Interval& later);
   void update_rate(TimePoint now);
 

@@ -9,6 +9,8 @@ constexpr std::size_t kSamplesPerBucket = 30;
 constexpr Duration kStepThreshold = 250ms;
 // The estimate runs at most 1 / kSlewDivisor faster or slower than the client's clock.
 constexpr int kSlewDivisor = 20;
+// If the rate falls by this, the samples so far are from a clock that was too fast.
+constexpr double kMinRateStep = 0.03;
 // A primary moves its schedule only by more than 2 s.
 constexpr Duration kMinScheduleMove = 1500ms;
 constexpr Duration kMaxLateSampleSpread = 100ms;
@@ -16,10 +18,17 @@ constexpr Duration kScheduleMoveDelay = 500ms;
 
 }  // namespace
 
-void ServerClock::record_arrival(Tick tick, TimePoint now, Duration round_trip_time) {
-  rate_.record_arrival(get_tick_offset(tick, tick_rate_), round_trip_time, now);
+void ServerClock::record_arrival(Tick tick, TimePoint now, Duration round_trip_time,
+                                 Duration send_delay) {
+  const double previous_rate = rate_.get_rate();
+  rate_.record_arrival(get_tick_offset(tick, tick_rate_) + send_delay, round_trip_time, now);
   now = rate_.correct_time(now);
   const TimePoint sample = now - get_tick_offset(tick, tick_rate_);
+  if (rate_.get_rate() < previous_rate - kMinRateStep) {
+    // The estimate is ahead of all views, so a step back skips nothing that could be drawn.
+    bucket_minima_.fill(kNever);
+    sample_count_ = 0;
+  }
   const TimePoint origin = sample_count_ == 0 ? sample : get_origin(now);
   if (sample_count_ != 0 && detect_moved_schedule(sample, now)) {
     bucket_minima_.fill(std::min(sample, late_sample_.value_or(sample)));

@@ -13,7 +13,9 @@ class ServerClock {
  public:
   explicit ServerClock(int tick_rate) : tick_rate_(tick_rate) { bucket_minima_.fill(kNever); }
 
-  void record_arrival(Tick tick, TimePoint now, Duration round_trip_time = {});
+  // The server sent the snapshot `send_delay` after the scheduled time of `tick`.
+  void record_arrival(Tick tick, TimePoint now, Duration round_trip_time = {},
+                      Duration send_delay = {});
   // See ClientConnection::estimate_arriving_tick.
   [[nodiscard]] std::optional<double> estimate_tick(TimePoint now) const;
   [[nodiscard]] const ClockRateEstimator& get_rate_estimator() const { return rate_; }

@@ -26,7 +26,7 @@ void write_server_message(const ServerMessage& message, Bytes& output) {
   const bool has_disconnect = message.disconnect_reason != DisconnectReason::kNone;
   write_flags(writer, message.link_status.has_value(), message.replicas.has_value(),
               message.path_challenge.has_value(), has_disconnect, !message.event_block.empty(),
-              message.inputs_per_datagram != 1, message.is_chained);
+              message.inputs_per_datagram != 1, message.is_chained, message.send_delay_ms != 0);
   writer.write_varint(message.term);
   if (message.term != 0) {
     writer.write_varint(message.tick);
@@ -36,6 +36,9 @@ void write_server_message(const ServerMessage& message, Bytes& output) {
   }
   if (message.inputs_per_datagram != 1) {
     writer.write_fixed(message.inputs_per_datagram);
+  }
+  if (message.send_delay_ms != 0) {
+    write_values(writer, message.send_delay_ms);
   }
   if (message.link_status) {
     write_values(writer, *message.link_status);
@@ -56,7 +59,7 @@ void write_server_message(const ServerMessage& message, Bytes& output) {
 
 ServerMessage read_server_message(ByteReader& reader) {
   const auto [has_link_status, has_replicas, has_path_challenge, has_disconnect, has_events,
-              has_input_batch, is_chained] = read_flags<7>(reader);
+              has_input_batch, is_chained, has_send_delay] = read_flags<8>(reader);
   ServerMessage message{.term = read_counter(reader), .is_chained = is_chained};
   if (message.term != 0) {
     message.tick = read_counter(reader);
@@ -66,6 +69,9 @@ ServerMessage read_server_message(ByteReader& reader) {
   }
   if (has_input_batch) {
     message.inputs_per_datagram = reader.read_fixed<std::uint8_t>();
+  }
+  if (has_send_delay) {
+    read_values(reader, message.send_delay_ms);
   }
   if (has_link_status) {
     read_values(reader, message.link_status.emplace());

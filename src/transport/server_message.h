@@ -31,6 +31,8 @@ struct ServerMessage {
   bool is_chained = false;  // The client had not acknowledged the baseline.
   // Above 1, it asks the client to send fewer datagrams. From 1 to kMaxInputsPerDatagram.
   std::uint8_t inputs_per_datagram = 1;
+  // How long after the scheduled time of `tick` its snapshot was sent. 0 if that is negligible.
+  std::uint16_t send_delay_ms = 0;
 
   std::optional<LinkStatus> link_status;
   std::optional<ReplicaList> replicas;

@@ -224,6 +224,16 @@ TEST_P(LargeDriftTest, ClientInterpolatesAndKeepsTheInputRate) {
 
 INSTANTIATE_TEST_SUITE_P(FastAndSlow, LargeDriftTest, testing::Values(-0.08, -0.025, 0.025, 0.07));
 
+TEST_F(ClientTest, ClientWithAFastClockInterpolatesAfterFourSeconds) {
+  clock_drift = 0.07;
+  connect();
+  play(4s);
+  const ClientStats start_stats = get_stats();
+  play(6s);
+  EXPECT_LT(get_stats().starved_frame_count - start_stats.starved_frame_count,
+            (get_stats().frame_count - start_stats.frame_count) / 20);
+}
+
 TEST_F(ClientTest, TheDelayReturnsToItsTargetAfterStepsOfTheRoundTripTime) {
   connect();
   for (const double rtt_ms : {40, 200, 40}) {

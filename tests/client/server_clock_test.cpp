@@ -50,5 +50,13 @@ TEST_F(ServerClockTest, GrowingDelayIsDriftOnlyIfTheRoundTripIsConstant) {
   }
 }
 
+TEST_F(ServerClockTest, ShrinkingSendDelayIsNoDrift) {
+  for (Duration delay = 1800ms; delay >= 0s; delay -= 8ms) {
+    ++tick;
+    clock.record_arrival(tick, kStartTime + get_tick_offset(tick, kTickRate) + delay, 40ms, delay);
+    ASSERT_EQ(clock.get_rate_estimator().get_rate(), 1);
+  }
+}
+
 }  // namespace
 }  // namespace tickwire

@@ -1,43 +1,11 @@
-// A stall, a hanging disk and expired tokens, whose effects on a node lack a bound.
+// A hanging disk and expired tokens, whose effects on a node lack a bound.
 #include "node/cluster_fixture.h"
 #include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
 
-class NodeKnownIssueTest : public ClusterTest {
- protected:
-  void set_all_conditions(const NodeConditions& conditions) {
-    for (int index = 0; index < cluster->get_node_count(); ++index) {
-      cluster->get_node(index).set_conditions(conditions);
-    }
-  }
-
-  std::uint64_t count_views(const Client& client, Duration duration) {
-    const std::uint64_t initial_count = client.get_stats(cluster->get_time()).view_count;
-    cluster->run_for(duration);
-    return client.get_stats(cluster->get_time()).view_count - initial_count;
-  }
-};
-
-// The client takes the catch-up for a drift of its clock.
-TEST_F(NodeKnownIssueTest, ClientGetsTheFullRateAfterThePrimaryHasCaughtUp) {
-  start_cluster({.cluster = {.node_count = 1}, .is_standalone = true});
-  create_match("m");
-  SimulatedClient& player = join_match({"m", "alice"});
-  player.set_input_source([] { return Input(); });
-  set_all_conditions({.extra_tick_cost = 14ms});
-  cluster->run_for(4s);
-  set_all_conditions({.is_paused = true});
-  cluster->run_for(1800ms);
-  set_all_conditions({.extra_tick_cost = 14ms});
-  cluster->run_for(7s);
-  set_all_conditions({});
-  cluster->run_for(2s);
-  ASSERT_EQ(player.get_client().get_state(), ConnectionState::kConnected);
-  const std::uint64_t view_count = count_views(player.get_client(), 3s);
-  expect_known_failure([&] { EXPECT_GT(view_count, 3 * 55U); });
-}
+using NodeKnownIssueTest = ClusterTest;
 
 TEST_F(NodeKnownIssueTest, RepeatedExpiredTokenDoesNotReadTheStoreEachTime) {
   start_cluster({.cluster = {.node_count = 3}});

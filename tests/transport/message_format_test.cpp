@@ -180,6 +180,7 @@ TEST(MessageFormatTest, LargestServerMessageStaysWithinItsLimit) {
                         .baseline_age = kMaxWireCounter - 1,
                         .is_chained = true,
                         .inputs_per_datagram = kMaxInputsPerDatagram,
+                        .send_delay_ms = 0xffff,
                         .link_status = LinkStatus{0xffff, 0xff, true},
                         .disconnect_reason = kLastDisconnectReason,
                         .event_block = events};
@@ -197,6 +198,7 @@ TEST(MessageFormatTest, LargestServerMessageStaysWithinItsLimit) {
   EXPECT_EQ(parsed.replicas, message.replicas);
   EXPECT_TRUE(parsed.is_chained);
   EXPECT_EQ(parsed.inputs_per_datagram, kMaxInputsPerDatagram);
+  EXPECT_EQ(parsed.send_delay_ms, message.send_delay_ms);
   EXPECT_EQ(parsed.link_status, message.link_status);
 }
 

@@ -9,6 +9,8 @@ namespace {
 // After this interval, the link status is sent even in a tick without a snapshot.
 constexpr Duration kMaxLinkStatusInterval = 310ms;
 constexpr Duration kReplicaListInterval = 50ms;
+// A shorter send delay cannot change the clock rate that a client measures, and is omitted.
+constexpr Duration kMinReportedSendDelay = 8ms;
 
 // True if a message with `event_block` is readable from the first datagram of its payload.
 bool fits_first_shard(ByteSpan event_block, std::size_t snapshot_size, bool has_replica_list,
@@ -139,6 +141,12 @@ void Session::send_tick_message(ServerMessage& message, const TickUpdate& update
   const SnapshotPlan& plan = *update.plan.snapshot;
   message.baseline_age = update.tick - plan.baseline.value_or(update.tick);
   message.is_chained = plan.baseline && plan.baseline > plan.acknowledged;
+  if (const Duration delay =
+          now - context_.start_time - get_tick_offset(update.tick, context_.tick_rate);
+      delay >= kMinReportedSendDelay) {
+    message.send_delay_ms =
+        static_cast<std::uint16_t>(std::min<std::int64_t>(delay / 1ms, UINT16_MAX));
+  }
   const bool uses_secondary_link = &link != &link_;
   // Only the main link continues a burst in later ticks.
   const bool is_paced = plan.is_paced && !uses_secondary_link;
