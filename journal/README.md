@@ -15,6 +15,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Snapshot bytes](snapshot-bytes.md)
 - [The chunk stream, its window code and its models](chunk-stream.md)
 - [Lag with the chunk stream](chunk-stream-lag.md): what kept the view lag of thin links, lossy links and takeovers.
+- [Baselines](baselines.md): one rule for both ends, and transfers that outlast the history.
 - [The speed of the chunk stream](chunk-stream-speed.md): one list per subset, a vectorized fitter, and floors.
 - [Encoder and decoder CPU](encoder-cpu.md)
 - [The encoder with cold caches](encoder-batches.md)

@@ -304,3 +304,5 @@
 - [CI failed on a full disk](ci-on-a-full-disk.md)
 - [A client took its primary's catch-up for a drift of its clock](catch-up-taken-for-drift.md)
 - [A client whose clock ran 7% fast did not interpolate for its first 10 s](fast-clock-at-join.md)
+- [After a failover, a client rejected valid deltas and needed a full snapshot](evicted-end-of-log.md)
+- [A full snapshot that took over 128 ticks was followed by full snapshots without end](transfer-outlasts-history.md)

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "snapshot/measurement/bandwidth_breakdown.h"
 #include "snapshot/measurement/codec_loopback.h"
 #include "support/unit_schema.h"
@@ -385,6 +387,30 @@ TEST_F(CodecTest, BaselineMayReturnToAViewBeforeAChainOnAFullSnapshot) {
     ASSERT_EQ(decode(encode(baseline), /*is_chained=*/true), StatusCode::kOk);
   }
   deliver(1);
+}
+
+// Each standalone snapshot has a chained successor, as on a thin link after a failover.
+TEST(CodecBaselineTest, EveryAcknowledgedViewOfARunOfStandaloneSnapshotsStaysUsable) {
+  constexpr std::size_t kCapacity = 20'000;  // The decoder's capacity is then six views.
+  constexpr Tick kLastTick = 60;
+  for (std::size_t index = 0;; ++index) {
+    Connection connection(kCapacity);
+    std::set<Tick> acknowledged_ticks;
+    for (Tick tick = 0; tick <= kLastTick; ++tick) {
+      connection.spawn_unit(connection.world, 1);
+      const bool is_chained = tick % 3 != 0;
+      ASSERT_EQ(
+          connection.decode(connection.encode(is_chained ? std::optional(tick - 1) : std::nullopt),
+                            is_chained),
+          StatusCode::kOk);
+      acknowledged_ticks.insert(*connection.decoder.get_acknowledged_tick());
+    }
+    if (index == acknowledged_ticks.size()) {
+      EXPECT_GT(index, 6U);
+      break;
+    }
+    connection.deliver(*std::next(acknowledged_ticks.begin(), static_cast<std::ptrdiff_t>(index)));
+  }
 }
 
 // The field is chained, then direct, and then chained again. Every third snapshot is lost.

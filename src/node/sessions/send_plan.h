@@ -12,6 +12,7 @@ enum class SnapshotKind : std::uint8_t {
   kAcknowledged,  // Against the view that the client has acknowledged.
   kChained,       // Against a snapshot in flight: smaller, and useless if that one is lost.
   kRecovery,      // The baseline is missing or stale, so the snapshot is large.
+  kDeferred,      // Chained, and sent when the SnapshotBacklog reaches it.
 };
 
 struct SnapshotPlan {
@@ -48,6 +49,8 @@ struct EventPlan {
 
 struct SendPlan {
   std::optional<SnapshotPlan> snapshot;
+  // If set, the link may send the next delta of the SnapshotBacklog, with this parity.
+  std::optional<float> backlog_loss_rate;
   bool extends_stream = false;  // Without a snapshot: the encoder still writes the tick's chunk.
   EventPlan events;
   bool is_probe_due = false;  // Send a datagram even if it has no snapshot and no event.

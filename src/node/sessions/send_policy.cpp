@@ -137,6 +137,7 @@ void SendPolicy::reset_sent_tick() {
   recovery_tick_.reset();
   deficit_ = 0;
   chain_.clear();
+  backlog_.reset();
 }
 
 SendPlan SendPolicy::plan_tick(const TickHistory& history, const LinkState& link,
@@ -210,6 +211,9 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   }
   if (link.has_unsent_shards) {
     recovery_end_ = std::max(recovery_end_, link.last_shard_packet);
+  }
+  if (plan_backlog(history, link, plan)) [[unlikely]] {
+    return;
   }
   SnapshotPlan snapshot = choose_preferred_snapshot(history, link);
   const bool is_recovery = snapshot.kind == SnapshotKind::kRecovery;
@@ -306,6 +310,37 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
     chain_.clear();  // Later snapshots use this one or a newer baseline.
   }
   plan.snapshot = snapshot;
+}
+
+bool SendPolicy::plan_backlog(const TickHistory& history, const LinkState& link, SendPlan& plan) {
+  const Tick tick = context_.match.get_tick();
+  if (!backlog_) {
+    if (!link.has_unsent_shards || tick - transfer_tick_ < SnapshotBacklog::kMaxInterval ||
+        !history.has_baseline(transfer_tick_)) {
+      return false;
+    }
+    backlog_ = std::make_unique<SnapshotBacklog>(
+        transfer_tick_, static_cast<std::size_t>(std::max(recovery_bytes_, acknowledged_bytes_)));
+  }
+  backlog_->handle_report(baseline_, link.reported_packet);
+  if (backlog_->is_broken() || !history.has_baseline(backlog_->get_newest_tick())) {
+    backlog_.reset();
+    return false;
+  }
+  if (!link.has_unsent_shards && backlog_->has_caught_up(tick)) {
+    // The link's budget has paced these bytes, so they must not delay the next snapshots.
+    reset_sent_tick();
+    return false;
+  }
+  limited_tick_ = tick;
+  if (link.flow == LinkFlow::kClear && !link.has_queue) {
+    plan.backlog_loss_rate =
+        static_cast<float>(get_parity_loss_rate(link, SnapshotKind::kDeferred));
+  }
+  if (backlog_->plan_delta(tick, !link.has_unsent_shards && plan.backlog_loss_rate)) {
+    plan.snapshot = {.kind = SnapshotKind::kDeferred, .baseline = backlog_->get_newest_tick()};
+  }
+  return true;
 }
 
 SnapshotPlan SendPolicy::choose_preferred_snapshot(const TickHistory& history,
@@ -492,6 +527,8 @@ void SendPolicy::record_snapshot(Tick tick, const SnapshotPlan& plan, const Sent
   if (!sent.uses_secondary_link || context_.match.get_spec().max_downlink_kbit_s != 0) {
     deficit_ += byte_count;
   }
+  transfer_tick_ = tick;
+  backlog_.reset();
   chain_.add_snapshot({tick, plan.baseline.value_or(0), sent.last_packet});
   if (plan.kind == SnapshotKind::kRecovery) {
     recovery_bytes_ = byte_count;

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <bitset>
+#include <memory>
 
 #include "node/sessions/chain_interval.h"
 #include "node/sessions/send_plan.h"
 #include "node/sessions/session_context.h"
+#include "node/sessions/snapshot_backlog.h"
 #include "node/sessions/snapshot_chain.h"
 #include "snapshot/history/tick_history.h"
 #include "transport/server_message.h"
@@ -27,6 +29,8 @@ class SendPolicy {
   [[nodiscard]] bool has_had_baseline() const { return has_had_baseline_; }
   void reset_sent_tick();
   void prefetch_chain() const { chain_.prefetch_entries(); }
+  // Null except during a long transfer, and until the client has caught up after it.
+  [[nodiscard]] SnapshotBacklog* get_backlog() { return backlog_.get(); }
 
   // Plans the match's newest tick. `scheduled_tick` is from SessionContext. `oldest_event_tick` is
   // that of the client's oldest unacknowledged event.
@@ -47,6 +51,8 @@ class SendPolicy {
  private:
   void plan_snapshot(const TickHistory& history, const LinkState& link, Tick scheduled_tick,
                      SendPlan& plan);
+  // Starts, continues or ends the backlog. Returns false if there is none.
+  bool plan_backlog(const TickHistory& history, const LinkState& link, SendPlan& plan);
   // Returns the snapshot to send if the allowance permits it.
   [[nodiscard]] SnapshotPlan choose_preferred_snapshot(const TickHistory& history,
                                                        const LinkState& link) const;
@@ -95,6 +101,7 @@ class SendPolicy {
   std::uint64_t attempts_ = 0;
   bool was_limit_minimal_ = false;  // The rate limit was kMinSnapshotRate at `planned_tick_`.
   Tick planned_tick_ = 0;
+  Tick transfer_tick_ = 0;          // Of the last snapshot that the link has started to send.
   Tick limited_tick_ = 0;           // When the link last had no room for the preferred snapshot.
   std::size_t max_shard_size_ = 0;  // Of the link at `planned_tick_`.
   Tick shrink_tick_ = 0;            // When that last fell.
@@ -106,6 +113,7 @@ class SendPolicy {
   double mean_snapshot_bytes_ = 0;  // Of all but recovery snapshots.
   SnapshotSizes sizes_;
   SnapshotChain chain_;
+  std::unique_ptr<SnapshotBacklog> backlog_;
 };
 
 }  // namespace tickwire

@@ -137,6 +137,8 @@ class Session {
   [[nodiscard]] EventSequence get_event_end() const;
   void send_tick_message(ServerMessage& message, const TickUpdate& update, bool has_snapshot,
                          ClientLink& link, TimePoint now);
+  // Stores a deferred snapshot, and sends the next one if the link is ready for it.
+  void advance_backlog(SnapshotBacklog& backlog, const TickUpdate& update, TimePoint now);
   // The result is valid until the next call of this function or of `send_event_blocks`.
   // The tail is to share the datagrams of `snapshot`, unless that is empty.
   ByteSpan write_event_tail(const EventPlan& plan, ByteSpan snapshot = {});

@@ -77,7 +77,8 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   if (plan.snapshot && plan.snapshot->is_required && link_.has_unsent_shards()) {
     link_.send_unsent_shards(/*ignores_budget=*/true, now);
   }
-  const bool has_snapshot = plan.snapshot && !link_.has_unsent_shards();
+  const bool has_snapshot =
+      plan.snapshot && plan.snapshot->kind != SnapshotKind::kDeferred && !link_.has_unsent_shards();
   if (handshake_cipher_ && has_snapshot) {
     send_admission();
   }
@@ -107,6 +108,9 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
     }
     send_tick_message(message, update, has_snapshot, link, now);
   }
+  if (SnapshotBacklog* const backlog = policy_.get_backlog()) [[unlikely]] {
+    advance_backlog(*backlog, update, now);
+  }
   send_event_blocks(plan.events, get_tick_offset(1, context_.tick_rate), now);
   policy_.record_message(link_.send_path_probe(plan.allows_path_search, now));
   if (secondary_link_) {
@@ -119,6 +123,32 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   }
   if (link_.get_path_mtu().is_below_minimum() && !is_secondary_link_active(now)) {
     end(DisconnectReason::kPathMtuTooSmall, true, now);
+  }
+}
+
+void Session::advance_backlog(SnapshotBacklog& backlog, const TickUpdate& update, TimePoint now) {
+  const SendPlan& plan = update.plan;
+  if (plan.snapshot && plan.snapshot->kind == SnapshotKind::kDeferred) {
+    backlog.add_entry({update.tick, *plan.snapshot->baseline, update.applied_input,
+                       Bytes(update.snapshot.begin(), update.snapshot.end())});
+  }
+  if (!plan.backlog_loss_rate || link_.has_unsent_shards()) {
+    return;
+  }
+  const auto* const entry = backlog.take_next_entry(link_.get_cipher().get_next_number() - 1);
+  if (entry == nullptr) {
+    return;
+  }
+  ServerMessage message = make_message();
+  message.tick = entry->tick;
+  message.applied_input = static_cast<std::uint16_t>(entry->applied_input);
+  message.baseline_age = entry->tick - entry->baseline;
+  message.is_chained = true;
+  if (link_.send_snapshot(message, entry->payload, {.parity_loss_rate = *plan.backlog_loss_rate},
+                          /*is_paced=*/true, now)) {
+    ++context_.gateway.stats.snapshot_count;
+  } else {
+    end(DisconnectReason::kViewTooLarge, true, now);
   }
 }
 

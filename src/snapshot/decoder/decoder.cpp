@@ -13,8 +13,6 @@
 namespace tickwire {
 namespace {
 
-constexpr std::size_t kMaxLogCount = 16;
-
 void clear_view(World& view) {
   std::ranges::fill(WorldAccess::get_alive_mask(view).get_words(), 0);
   std::ranges::fill(WorldAccess::get_generations(view), 0);
@@ -92,8 +90,7 @@ struct SnapshotDecoder::State {
   // Makes a log that has `baseline` the last one. Returns false if there is none.
   bool select_log(Tick baseline) {
     const auto found = std::find_if(logs.rbegin(), logs.rend(), [&](const ChunkLog& log) {
-      return !log.find_boundaries(baseline).empty() &&
-             views.find_view(log.boundaries.back().tick) != nullptr;
+      return !log.find_boundaries(baseline).empty();
     });
     if (found == logs.rend()) {
       return false;
@@ -112,10 +109,7 @@ struct SnapshotDecoder::State {
         return make_error(StatusCode::kNotFound, "the chunks since baseline {} are not retained",
                           baseline);
       }
-      if (logs.size() < kMaxLogCount) {
-        logs.emplace_back(workspace->plan);
-      }
-      logs.back().restart_at(baseline);
+      logs.emplace_back(workspace->plan).restart_at(baseline);
       window.discard_blocks();
     }
     ChunkLog& log = logs.back();
@@ -227,8 +221,23 @@ struct SnapshotDecoder::State {
     const auto boundary_count = static_cast<std::size_t>(std::ranges::count(
         log.find_boundaries(views.get_ticks().back()), false, &ChunkLog::Boundary::is_skipped));
     depth_estimator.record_snapshot(std::max<std::size_t>(boundary_count, 2) - 2);
-    log.discard_before(std::max(views.get_ticks().front(), tick - std::min(tick, kMaxBaselineAge)));
+    log.discard_before(std::max(views.get_ticks().front(), compute_oldest_baseline(tick)));
     logs.erase(logs.begin(), is_chained ? logs.begin() : logs.end() - 1);
+  }
+
+  // A log continues from the view of its last tick, so the two are retained together.
+  void commit_view(Tick tick, std::optional<Tick> baseline, const Viewer& entry) {
+    log_end_ticks.clear();
+    for (const ChunkLog& log : logs) {
+      log_end_ticks.push_back(log.boundaries.back().tick);
+    }
+    views.commit_draft(tick, baseline, entry, log_end_ticks);
+    const auto is_obsolete = [&](const ChunkLog& log) {
+      return log.boundaries.back().tick < views.get_oldest_baseline();
+    };
+    if (std::erase_if(logs, is_obsolete) != 0) {
+      window.discard_blocks();
+    }
   }
 
   // Returns `error`.
@@ -247,6 +256,7 @@ struct SnapshotDecoder::State {
   // A chained snapshot can start a log at a standalone one while the server may still return to an
   // older baseline, so there can be several until a snapshot that is not chained arrives.
   std::vector<ChunkLog> logs;
+  std::vector<Tick> log_end_ticks;  // Only for `commit_view`.
   WindowDecoder window;
   DepthEstimator depth_estimator;
   std::vector<ViewChange> changes;
@@ -276,8 +286,8 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
     return make_error(StatusCode::kFailedPrecondition, "tick {} is not newer than the view at {}",
                       tick, ticks.back());
   }
-  if (baseline &&
-      (state_->views.find_view(*baseline) == nullptr || tick - *baseline > kMaxBaselineAge)) {
+  if (baseline && (state_->views.find_view(*baseline) == nullptr ||
+                   *baseline < compute_oldest_baseline(tick))) {
     return make_error(StatusCode::kNotFound, "baseline {} of tick {} is not retained", *baseline,
                       tick);
   }
@@ -286,7 +296,7 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
         !status.is_ok()) {
       return state_->handle_failure(std::move(status));
     }
-    state_->views.commit_draft(tick, is_chained ? std::nullopt : baseline, {});
+    state_->commit_view(tick, is_chained ? std::nullopt : baseline, {});
     return {};
   }
   prefetch_elements(state_->views.get_draft());
@@ -299,8 +309,7 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
   const PackedView* const previous =
       get_ticks().empty() ? nullptr : &state_->views.find_view(get_ticks().back())->packed;
   state_->workspace->packer.pack_view(view, previous, state_->views.get_draft());
-  state_->views.commit_draft(tick, is_chained ? std::nullopt : baseline,
-                             view.get_viewer(state_->viewer));
+  state_->commit_view(tick, is_chained ? std::nullopt : baseline, view.get_viewer(state_->viewer));
   state_->has_unlisted_changes = true;
   return {};
 }

@@ -4,7 +4,7 @@
 
 #include "common/error.h"
 #include "common/prefetch.h"
-#include "snapshot/history/tick_log.h"
+#include "snapshot/format/baseline_rule.h"
 
 namespace tickwire {
 namespace {
@@ -25,66 +25,69 @@ std::size_t compute_view_capacity(const WorldLayout& layout) {
 ViewStore::ViewStore(const WorldLayout& layout, std::size_t min_view_count)
     : view_capacity_(std::max(compute_view_capacity(layout), min_view_count)),
       recent_count_(view_capacity_ / 3),
-      views_(view_capacity_ + 1) {
+      views_(1) {
+  static_assert(UINT8_MAX / 3 + kMaxBaselineAge + 1 <= UINT8_MAX, "a view index has 8 bits");
   check(view_capacity_ <= UINT8_MAX, "min_view_count must be at most 255");
   ticks_.reserve(view_capacity_ + 1);
-  view_indices_.reserve(view_capacity_ + 1);
+  entries_.reserve(view_capacity_ + 1);
+  views_.reserve(view_capacity_ + 1);
 }
 
-void ViewStore::commit_draft(Tick tick, std::optional<Tick> baseline, const Viewer& viewer) {
-  newest_baseline_ = ticks_.empty() ? tick : std::max(newest_baseline_, baseline.value_or(0));
+void ViewStore::commit_draft(Tick tick, std::optional<Tick> baseline, const Viewer& viewer,
+                             std::span<const Tick> pinned_ticks) {
+  oldest_baseline_ =
+      ticks_.empty()
+          ? tick
+          : std::max({oldest_baseline_, baseline.value_or(0), compute_oldest_baseline(tick)});
   if (should_acknowledge(tick)) {
     acknowledged_tick_ = tick;
   }
-  views_[free_index_].viewer = viewer;
-  views_[free_index_].was_acknowledged = acknowledged_tick_ == tick;
+  views_[free_indices_.back()].viewer = viewer;
   ticks_.push_back(tick);
-  view_indices_.push_back(free_index_);
-  if (ticks_.size() <= view_capacity_) {
-    ++free_index_;
-  } else {
-    const auto evicted = static_cast<std::ptrdiff_t>(select_eviction_index());
-    free_index_ = view_indices_[evicted];
-    ticks_.erase(ticks_.begin() + evicted);
-    view_indices_.erase(view_indices_.begin() + evicted);
+  entries_.push_back({free_indices_.back(), acknowledged_tick_ == tick});
+  free_indices_.pop_back();
+  evict_views(pinned_ticks);
+  if (free_indices_.empty()) {
+    free_indices_.push_back(static_cast<std::uint8_t>(views_.size()));
+    views_.emplace_back();
   }
 }
 
 void ViewStore::prefetch_index() const {
   prefetch_elements(ticks_);
-  prefetch_elements(view_indices_);
+  prefetch_elements(entries_);
+  prefetch_elements(free_indices_);
   prefetch_elements(views_);
 }
 
 const StoredView* ViewStore::find_view(Tick tick) const {
   const auto found = std::find(ticks_.rbegin(), ticks_.rend(), tick);
-  return found == ticks_.rend() ? nullptr : &views_[view_indices_[ticks_.rend() - found - 1]];
+  return found == ticks_.rend() ? nullptr : &views_[entries_[ticks_.rend() - found - 1].view_index];
 }
 
 bool ViewStore::should_acknowledge(Tick tick) const {
-  if (!acknowledged_tick_) {
-    return true;
-  }
-  const Tick age = std::min(tick - newest_baseline_, kMaxBaselineAge);
-  const Tick interval = tick - *acknowledged_tick_;
-  return interval * (view_capacity_ - recent_count_) >= age;
+  return !acknowledged_tick_ ||
+         (tick - *acknowledged_tick_) * (view_capacity_ - recent_count_) >= tick - oldest_baseline_;
 }
 
-// Prefers the oldest view that the server will not refer to, then the oldest that it is unlikely
-// to.
-std::size_t ViewStore::select_eviction_index() const {
-  std::optional<std::size_t> fallback;
-  for (std::size_t index = 0; index + recent_count_ < ticks_.size(); ++index) {
+// Removes the oldest views that no snapshot can need, down to the capacity.
+void ViewStore::evict_views(std::span<const Tick> pinned_ticks) {
+  for (std::size_t index = 0;
+       ticks_.size() > view_capacity_ && index + recent_count_ < ticks_.size();) {
     const Tick tick = ticks_[index];
-    if (tick == newest_baseline_ || tick == acknowledged_tick_) {
+    if (tick >= oldest_baseline_ &&
+        (entries_[index].was_acknowledged || std::ranges::count(pinned_ticks, tick) != 0)) {
+      ++index;
       continue;
     }
-    if (tick < newest_baseline_ || !views_[view_indices_[index]].was_acknowledged) {
-      return index;
+    if (!free_indices_.empty()) {
+      // Only the draft keeps its memory.
+      views_[free_indices_.back()].packed = PackedView();
     }
-    fallback = fallback.value_or(index);
+    free_indices_.push_back(entries_[index].view_index);
+    ticks_.erase(ticks_.begin() + static_cast<std::ptrdiff_t>(index));
+    entries_.erase(entries_.begin() + static_cast<std::ptrdiff_t>(index));
   }
-  return *fallback;
 }
 
 }  // namespace tickwire

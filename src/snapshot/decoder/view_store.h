@@ -11,19 +11,21 @@ namespace tickwire {
 struct StoredView {
   PackedView packed;
   Viewer viewer;
-  bool was_acknowledged = false;
 };
 
-// Holds a fixed number of views. When a round trip spans more ticks than that, it acknowledges only
-// every n-th view, so that each acknowledged one is still retained when the server refers to it.
+// Retains every view that baseline_rule.h lets the server use. When a round trip spans more ticks
+// than its capacity, it acknowledges only every n-th view. It exceeds the capacity only while the
+// round trip grows faster than that can follow.
 class ViewStore {
  public:
   ViewStore(const WorldLayout& layout, std::size_t min_view_count);
 
   // The storage to pack the next view into. Its content is unspecified.
-  [[nodiscard]] PackedView& get_draft() { return views_[free_index_].packed; }
-  // Makes the draft, which was decoded against `baseline`, the newest view.
-  void commit_draft(Tick tick, std::optional<Tick> baseline, const Viewer& viewer);
+  [[nodiscard]] PackedView& get_draft() { return views_[free_indices_.back()].packed; }
+  // Makes the draft the newest view. `baseline` is that of its snapshot, unless that was chained.
+  // The views of `pinned_ticks` are retained like acknowledged ones.
+  void commit_draft(Tick tick, std::optional<Tick> baseline, const Viewer& viewer,
+                    std::span<const Tick> pinned_ticks);
   // Acknowledges nothing until the next commit.
   void withdraw_acknowledgement() { acknowledged_tick_.reset(); }
   // Prefetches what `find_view` reads.
@@ -33,19 +35,26 @@ class ViewStore {
   // In ascending order.
   [[nodiscard]] std::span<const Tick> get_ticks() const { return ticks_; }
   [[nodiscard]] std::optional<Tick> get_acknowledged_tick() const { return acknowledged_tick_; }
+  // No later snapshot of the same primary has an older baseline.
+  [[nodiscard]] Tick get_oldest_baseline() const { return oldest_baseline_; }
 
  private:
+  struct Entry {
+    std::uint8_t view_index = 0;  // In `views_`.
+    bool was_acknowledged = false;
+  };
+
   [[nodiscard]] bool should_acknowledge(Tick tick) const;
-  [[nodiscard]] std::size_t select_eviction_index() const;
+  void evict_views(std::span<const Tick> pinned_ticks);
 
   std::size_t view_capacity_;
   std::size_t recent_count_;  // This many of the newest views are never evicted.
   std::vector<Tick> ticks_;
-  std::vector<std::uint8_t> view_indices_;  // Parallel to `ticks_`: indices in `views_`.
+  std::vector<Entry> entries_;  // Parallel to `ticks_`.
   std::vector<StoredView> views_;
-  std::uint8_t free_index_ = 0;  // The entry of `views_` that is not in `view_indices_`.
+  std::vector<std::uint8_t> free_indices_{0};  // In `views_`. The last is the draft.
   std::optional<Tick> acknowledged_tick_;
-  Tick newest_baseline_ = 0;  // The newest that the server has used, or else the first view.
+  Tick oldest_baseline_ = 0;
 };
 
 }  // namespace tickwire

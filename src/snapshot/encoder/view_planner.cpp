@@ -118,7 +118,7 @@ void ViewPlanner::plan_view(ClientView& view, const SnapshotRequest& request, Ch
   }
   if (!view.has_payload) {
     const Tick tick = history_.get_newest_world().get_tick();
-    view.stream->discard_before(tick - std::min(tick, kMaxBaselineAge));
+    view.stream->discard_before(compute_oldest_baseline(tick));
     const std::span boundaries = view.stream->get_boundaries();
     if (!boundaries.empty() && !boundaries.back().is_standalone &&
         boundaries.back().tick + 1 == tick && boundaries.back().tick >= division_.demotion_tick) {
@@ -158,7 +158,7 @@ void ViewPlanner::trim_stream(const ClientView& view, const SnapshotRequest& req
                               ChangeWindow& window) const {
   const Tick tick = history_.get_newest_world().get_tick();
   ViewerStream& stream = *view.stream;
-  const Tick oldest_tick = tick - std::min(tick, kMaxBaselineAge);
+  const Tick oldest_tick = compute_oldest_baseline(tick);
   stream.discard_before(
       std::max(oldest_tick, std::min(request.baseline, request.acknowledged).value_or(0)));
   const std::span boundaries = stream.get_boundaries();

@@ -3,12 +3,10 @@
 
 #include <array>
 
+#include "snapshot/format/baseline_rule.h"
 #include "snapshot/format/codec_plan.h"
 
 namespace tickwire {
-
-// The greatest distance from a baseline to the tick that is encoded against it.
-inline constexpr Tick kMaxBaselineAge = 128;
 
 // The parts of the record of one tick. A residual is a column's value minus its previous value,
 // minus the acceleration for a linear velocity, minus the scaled new velocity for a linear

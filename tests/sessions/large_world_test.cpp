@@ -1,6 +1,6 @@
-// Worlds of many unchanging objects, which a client gets again although it has them.
+// Worlds of many unchanging objects, which a client must not get again.
 #include "sessions/session_checks.h"
-#include "support/known_failure.h"
+#include "snapshot/format/baseline_rule.h"
 
 namespace tickwire::test {
 namespace {
@@ -46,7 +46,93 @@ class AlternatingGame : public StaticGame {
   }
 };
 
-TEST(LargeWorldKnownIssueTest, ClientGetsDeltasAfterAFullSnapshotThatTakesOver128Ticks) {
+// 40 balls move in every tick, and nearly all jump in `kLoadTick`.
+class LevelLoadGame : public StaticGame {
+ public:
+  static constexpr Tick kLoadTick = 1000;
+
+  using StaticGame::StaticGame;
+
+  void step(TickContext& context) override {
+    World& world = context.get_world();
+    for (std::int32_t& value : world.get_column(get_test_schema().ball_x).first(40)) {
+      value += context.get_random().draw_int(0, 1000);
+    }
+    const auto values = world.get_column(get_test_schema().ball_y);
+    for (std::int32_t& value :
+         values.first(world.get_tick() == kLoadTick ? values.size() - 64 : 0)) {
+      value = context.get_random().draw_int(0, 1 << 30);
+    }
+  }
+};
+
+// The world is at the object limit, and its full snapshot takes over 300 ticks.
+class LongTransferTest : public testing::Test {
+ protected:
+  static MatchSpec make_large_spec() {
+    MatchSpec spec = make_spec(32400, 0);
+    spec.tick_rate = kMaxTickRate;
+    return spec;
+  }
+
+  static GameDefinition make_large_game() {
+    GameDefinition game = make_test_game<LevelLoadGame>();
+    game.parameters.front().max = kMaxObjectCount;
+    return game;
+  }
+
+  LongTransferTest() { client.submits_inputs = false; }
+
+  bool wait_for_recent_view(Duration timeout) {
+    return cluster.run_until(
+        [&] {
+          return client.is_connected() &&
+                 cluster.now - cluster.get_tick_time(client.views.back().tick) < 200ms;
+        },
+        timeout);
+  }
+
+  void expect_full_rate_after_one_full_snapshot() {
+    cluster.run_for(1s);
+    const std::size_t view_count = client.views.size();
+    cluster.run_for(500ms);
+    EXPECT_GE(client.views.size() - view_count, 60U);
+    EXPECT_EQ(std::ranges::count(client.views, false, &ViewRecord::has_baseline), 1);
+    EXPECT_EQ(client.undecodable_count, 0U);
+  }
+
+  static LinkOptions make_thin_link() {
+    LinkOptions link = make_clean_link(200);
+    link.downlink_kbit_s = 1000;
+    return link;
+  }
+
+  SessionCluster cluster{make_large_spec(), 1, make_large_game()};
+  SessionClient& client = cluster.add_client("alice", make_thin_link());
+};
+
+TEST_F(LongTransferTest, ClientCatchesUpAfterItsJoinAndAfterALevelLoad) {
+  ASSERT_TRUE(wait_for_recent_view(6s));
+  EXPECT_GT(cluster.get_match().get_tick() - client.views.front().tick, 2 * kMaxBaselineAge);
+  expect_full_rate_after_one_full_snapshot();
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.get_match().get_tick() > LevelLoadGame::kLoadTick + kMaxBaselineAge; },
+      5s));
+  ASSERT_LT(client.views.back().tick, LevelLoadGame::kLoadTick);
+  ASSERT_TRUE(wait_for_recent_view(3s));
+  expect_full_rate_after_one_full_snapshot();
+}
+
+TEST_F(LongTransferTest, LostDeltasAreSentAgainAfterTheirBaselineHasLeftTheHistory) {
+  ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 6s));
+  client.drops_downlink = drop_all;
+  cluster.run_for(200ms);
+  client.drops_downlink = nullptr;
+  ASSERT_TRUE(wait_for_recent_view(2s));
+  expect_full_rate_after_one_full_snapshot();
+}
+
+TEST(LargeWorldTest, ClientGetsDeltasAfterAFullSnapshotThatTakesOver128Ticks) {
   MatchSpec spec = make_spec(8000, 0);
   spec.tick_rate = 128;
   SessionCluster cluster(spec, 1, make_test_game<StaticGame>());
@@ -59,7 +145,7 @@ TEST(LargeWorldKnownIssueTest, ClientGetsDeltasAfterAFullSnapshotThatTakesOver12
   client.views.erase(client.views.begin(), client.views.end() - 1);
   cluster.run_for(3s);
   ASSERT_TRUE(client.is_connected());
-  expect_known_failure([&] { EXPECT_GE(client.views.size(), 3 * 20U); });
+  EXPECT_GE(client.views.size(), 3 * 20U);
 }
 
 TEST(LargeWorldTest, ChangeOfAFieldsStatisticsResendsNoUnchangedObject) {
@@ -77,7 +163,7 @@ TEST(LargeWorldTest, ChangeOfAFieldsStatisticsResendsNoUnchangedObject) {
   EXPECT_LT(largest.payload_size, full_size / 2);
 }
 
-TEST(LargeWorldKnownIssueTest, ClientWithALowFrameRateDecodesEveryDeltaAfterAFailover) {
+TEST(LargeWorldTest, ClientWithALowFrameRateDecodesEveryDeltaAfterAFailover) {
   MatchSpec spec = make_spec(6000, 0);
   spec.tick_rate = 128;
   SessionCluster cluster(spec, 5, make_test_game<AlternatingGame>());
@@ -116,8 +202,7 @@ TEST(LargeWorldKnownIssueTest, ClientWithALowFrameRateDecodesEveryDeltaAfterAFai
     cluster.promote(successor);
     run_frames(60);
   }
-  const std::size_t undecodable_count = count_undecodable_snapshots();
-  expect_known_failure([&] { EXPECT_EQ(undecodable_count, 0U); });
+  EXPECT_EQ(count_undecodable_snapshots(), 0U);
 }
 
 }  // namespace
