@@ -137,7 +137,7 @@ void RecordReader::read_values(const TypePlan& type, RecordClass record_class,
     std::int32_t regressor = 0;
     compute_inputs(model.feature, model.radius, format, index, row, &feature);
     compute_inputs(model.regressor, model.radius, format, index, row, &regressor);
-    const Leaf& leaf = model.select_leaf(feature);
+    const Leaf leaf = model.select_leaf(feature);
     const Word target = static_cast<Word>(intervals.read_error(curves_, leaf.distribution)) +
                         leaf.predict(get_magnitude(regressor));
     const bool is_negative = model.has_raw_sign() ? intervals.read_bits(1) != 0 : regressor < 0;

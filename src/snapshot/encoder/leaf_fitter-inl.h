@@ -213,10 +213,10 @@ struct Points {
         load_sample_inputs(sample, value_index, model.regressor, model.radius, regressors);
     for (std::size_t row = 0; row < count; row += kLaneCount) {
       const UnsignedVector values = load_words(inputs + row);
-      const OrientedLanes oriented = orient_values(
+      const UnsignedVector oriented = orient_values(
           model.has_raw_sign(), values, load_words(sample.rows.get_predictions(value_index) + row),
           load_words(sample.rows.get_residuals(value_index) + row));
-      store_words(extend_lane_signs(oriented.targets, unused_bits), &targets[row]);
+      store_words(extend_lane_signs(oriented, unused_bits), &targets[row]);
       store_words(get_magnitudes(values), &regressors[row]);
     }
   }

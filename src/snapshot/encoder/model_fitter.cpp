@@ -60,8 +60,9 @@ struct Partition {
       return;
     }
     SampleColumn leaves;
+    const LeafTable table(model);
     for (std::size_t row = 0; row < row_count; row += kLaneCount) {
-      hn::StoreU(locate_leaves(model, load_words(features + row)), IntTag(), &leaves[row]);
+      store_words(table.locate_leaves(load_words(features + row)), &leaves[row]);
     }
     std::fill_n(&leaves[row_count], kSamplePadding, -1);
     const UnsignedTag tag;
@@ -86,7 +87,9 @@ struct Partition {
     points.unused_bits = source.unused_bits;
     fit.bit_count = 0;
     for (std::size_t leaf = 0; leaf <= model.threshold_count; ++leaf) {
-      fit.bit_count += leaf_bits[leaf] = fit_range(leaf, leaf + 1, model.leaves[leaf]);
+      Leaf result;
+      fit.bit_count += leaf_bits[leaf] = fit_range(leaf, leaf + 1, result);
+      model.set_leaf(leaf, result);
     }
   }
 
@@ -97,17 +100,18 @@ struct Partition {
     std::size_t first = 0;
     double bits = leaf_bits[0];
     merged.bit_count = 0;
+    merged.model.thresholds = ValueModel::kNoThresholds;
     for (std::size_t next = 1; next <= fit.model.threshold_count; ++next) {
       Leaf leaf;
       const double joint_bits = fit_range(first, next + 1, leaf);
       if (joint_bits <= bits + leaf_bits[next]) {
-        merged.model.leaves[count] = leaf;
+        merged.model.set_leaf(count, leaf);
         bits = joint_bits;
         continue;
       }
       merged.bit_count += std::exchange(bits, leaf_bits[next]);
       merged.model.thresholds[count] = fit.model.thresholds[next - 1];
-      merged.model.leaves[++count] = fit.model.leaves[next];
+      merged.model.set_leaf(++count, fit.model.get_leaf(next));
       first = next;
     }
     merged.bit_count += bits;
@@ -205,8 +209,10 @@ ModelFit search_model(const RecordSample& sample, std::size_t value_index) {
   Points points;
   const auto fit_root = [&](ValueModel model) HWY_ATTR {
     points.load(sample, value_index, model);
+    Leaf leaf;
     const double bits = points.fit_leaf(0, row_count, model.regressor.kind != InputKind::kNone,
-                                        has_many_objects, model.leaves[0]);
+                                        has_many_objects, leaf);
+    model.set_leaf(0, leaf);
     return ModelFit{model, bits + static_cast<double>(model.has_raw_sign() ? row_count : 0)};
   };
   ModelFit best = fit_root({});
@@ -257,13 +263,11 @@ double count_model_bits(const RecordSample& sample, std::size_t value_index,
   SampleColumn symbols;  // The index of the leaf, and the token.
   const std::int32_t* const features =
       Points::load_sample_inputs(sample, value_index, model.feature, model.radius, symbols);
-  LeafTable table;
-  table.load_leaves(model);
+  const LeafTable table(model);
   for (std::size_t row = 0; row < points.count; row += kLaneCount) {
-    const UnsignedVector values = load_words(features + row);
-    const LeafLanes leaves = table.select_leaves(model, values);
-    store_words(hn::ShiftLeft<8>(hn::BitCast(UnsignedTag(), locate_leaves(model, values))) |
-                    points.compute_tokens(leaves.slopes, leaves.biases, row),
+    const UnsignedVector leaves = table.locate_leaves(load_words(features + row));
+    store_words(hn::ShiftLeft<8>(leaves) |
+                    points.compute_tokens(table.get_slopes(leaves), table.get_biases(leaves), row),
                 &symbols[row]);
   }
   std::array<Histogram, kMaxLeafCount> counts{};
@@ -272,7 +276,7 @@ double count_model_bits(const RecordSample& sample, std::size_t value_index,
   }
   auto bit_count = static_cast<double>(model.has_raw_sign() ? points.count : 0);
   for (std::size_t leaf = 0; leaf <= model.threshold_count; ++leaf) {
-    const Distribution distribution = model.leaves[leaf].distribution;
+    const Distribution distribution = model.distributions[leaf];
     for (unsigned token = 0; token < kTokenCount; ++token) {
       if (counts[leaf][token] != 0) {
         const Word frequency = distribution.get_token_end(get_curves(), token) -

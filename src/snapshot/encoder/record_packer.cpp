@@ -1,6 +1,7 @@
 #include "snapshot/encoder/record_packer.h"
 
 #include "common/prefetch.h"
+#include "world/bit_set.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "snapshot/encoder/record_packer.cpp"
@@ -15,100 +16,133 @@ namespace {
 template <class Value>
 struct alignas(64) RowArray : std::array<Value, kMaxBatchRowCount> {};
 
-// A token's units, and the raw bits that follow it.
-struct Symbols {
-  UnsignedVector starts;
-  UnsignedVector frequencies;
-  UnsignedVector raw_bits;
-  UnsignedVector raw_bit_counts;
-};
-
-// The vector form of Distribution. `distributions` are those of LeafTable.
-HWY_INLINE Symbols compute_symbols(const CurveTable& curves, UnsignedVector errors,
-                                   UnsignedVector distributions) {
-  const UnsignedTag tag;
-  const IntTag int_tag;
-  const UnsignedVector one = broadcast(1);
-  const UnsignedVector low_half = broadcast(UINT16_MAX);
-  const auto [tokens, offsets, offset_bits] = split_magnitudes(get_magnitudes(errors));
-  const UnsignedVector zero_frequencies = distributions & low_half;
-  const UnsignedVector pairs = hn::BitCast(
-      tag,
-      hn::GatherOffset(int_tag, reinterpret_cast<const std::int32_t*>(curves.data()),
-                       hn::BitCast(int_tag, hn::ShiftRight<16>(distributions) + tokens + tokens)));
-  const UnsignedVector shares = broadcast((1U << kFrequencyBits) - kTokenCount) - zero_frequencies;
-#if HWY_TARGET == HWY_SCALAR
-  const UnsignedVector lower = hn::ShiftRight<kFrequencyBits>((pairs & low_half) * shares);
-  const UnsignedVector upper = hn::ShiftRight<kFrequencyBits>(hn::ShiftRight<16>(pairs) * shares);
-#else
-  static_assert(kFrequencyBits == 15);
-  const hn::Repartition<std::uint16_t, UnsignedTag> half_tag;
-  const UnsignedVector scaled = hn::BitCast(
-      tag, hn::MulHigh(hn::BitCast(half_tag, pairs),
-                       hn::BitCast(half_tag, (shares + shares) | hn::ShiftLeft<17>(shares))));
-  const UnsignedVector lower = scaled & low_half;
-  const UnsignedVector upper = hn::ShiftRight<16>(scaled);
+// The vector form of the Distribution of each leaf of one model, which must outlive it.
+class UnitTable {
+ public:
+  HWY_INLINE UnitTable(const CurveTable& curves, const ValueModel& model)
+      : curves_(curves), distributions_(model.distributions) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+    const hn::Full512<std::uint16_t> tag;
+    const auto lower_counts = hn::Iota(tag, UINT16_MAX);
+    has_many_leaves_ = model.threshold_count >= kMaxLeafCount / 2;
+#pragma GCC unroll 8
+    for (std::size_t leaf = 0; leaf < kMaxLeafCount; ++leaf) {
+      if (leaf >= kMaxLeafCount / 2 && !has_many_leaves_) {
+        starts_[leaf] = hn::Zero(tag);
+        continue;
+      }
+      const Distribution distribution = model.distributions[leaf];
+      const auto units =
+          hn::MulHigh(hn::LoadU(tag, curves[distribution.curve].data()),
+                      hn::Set(tag, static_cast<std::uint16_t>(2 * distribution.get_curve_share())));
+      starts_[leaf] = {_mm512_maskz_add_epi16(
+          ~__mmask32{1}, units.raw, (lower_counts + hn::Set(tag, distribution.zero_frequency)).raw)};
+    }
 #endif
-  const UnsignedVector bases = zero_frequencies + tokens;
-  const UnsignedVector starts = hn::IfThenZeroElse(tokens == hn::Zero(tag), bases - one + lower);
-  return {starts, bases + upper - starts, (offsets + offsets) | hn::ShiftRight<31>(errors),
-          offset_bits + hn::Min(tokens, one)};
-}
+  }
+
+  // Returns the first unit of each token, and in the upper half its frequency.
+  [[nodiscard]] HWY_INLINE UnsignedVector look_up(UnsignedVector leaves,
+                                                  UnsignedVector tokens) const {
+    const UnsignedVector bounds = look_up_bounds(leaves, tokens);
+    return bounds - hn::ShiftLeft<16>(bounds);
+  }
+
+ private:
+  [[nodiscard]] HWY_INLINE UnsignedVector look_up_bounds(UnsignedVector leaves,
+                                                         UnsignedVector tokens) const {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+    // Permutations take a tenth of the time of a gather.
+    constexpr Word kStartCount = 32;
+    if (HWY_LIKELY(!is_any(is_greater(tokens, broadcast(kStartCount - 2))))) {
+      const UnsignedVector index = hn::ShiftLeft<5>(leaves) + tokens;
+      const __m512i indices = (hn::ShiftLeft<16>(index) + (index + broadcast(1 << 16))).raw;
+      const auto permute = [&](std::size_t leaf) HWY_ATTR {
+        return UnsignedVector{
+            _mm512_permutex2var_epi16(starts_[leaf].raw, indices, starts_[leaf + 1].raw)};
+      };
+      const LaneMask is_odd_pair = hn::TestBit(leaves, broadcast(2));
+      const UnsignedVector bounds = hn::IfThenElse(is_odd_pair, permute(2), permute(0));
+      return has_many_leaves_
+                 ? hn::IfThenElse(hn::TestBit(leaves, broadcast(4)),
+                                  hn::IfThenElse(is_odd_pair, permute(6), permute(4)), bounds)
+                 : bounds;
+    }
+#endif
+    return gather_bounds(distributions_.look_up(leaves), tokens);
+  }
+
+  [[nodiscard]] HWY_INLINE UnsignedVector gather_bounds(UnsignedVector distributions,
+                                                   UnsignedVector tokens) const {
+    static_assert(sizeof(Curve) == 1 << 7 && offsetof(Distribution, curve) == 2);
+    const UnsignedTag tag;
+    const IntTag int_tag;
+    const UnsignedVector low_half = broadcast(UINT16_MAX);
+    const UnsignedVector zero_frequencies = distributions & low_half;
+    const UnsignedVector offsets =
+        hn::ShiftRight<16 - 7>(hn::AndNot(low_half, distributions)) + tokens + tokens;
+    const UnsignedVector pairs = hn::BitCast(
+        tag, hn::GatherOffset(int_tag, reinterpret_cast<const std::int32_t*>(curves_.data()),
+                              hn::BitCast(int_tag, offsets)));
+    const UnsignedVector shares =
+        broadcast((1U << kFrequencyBits) - kTokenCount) - zero_frequencies;
+#if HWY_TARGET == HWY_SCALAR
+    const UnsignedVector scaled =
+        hn::ShiftRight<kFrequencyBits>((pairs & low_half) * shares) |
+        hn::ShiftLeft<16>(hn::ShiftRight<kFrequencyBits>(hn::ShiftRight<16>(pairs) * shares));
+#else
+    static_assert(kFrequencyBits == 15);
+    const hn::Repartition<std::uint16_t, UnsignedTag> half_tag;
+    const UnsignedVector scaled = hn::BitCast(
+        tag, hn::MulHigh(hn::BitCast(half_tag, pairs),
+                         hn::BitCast(half_tag, (shares + shares) | hn::ShiftLeft<17>(shares))));
+#endif
+    const UnsignedVector bases = zero_frequencies + tokens;
+    return scaled + hn::ShiftLeft<16>(bases) +
+           hn::IfThenZeroElse(tokens == hn::Zero(tag), bases - broadcast(1));
+  }
+
+  const CurveTable& curves_;
+  LeafParameter distributions_;
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  std::array<hn::Vec512<std::uint16_t>, kMaxLeafCount> starts_;  // Of each leaf's first tokens.
+  bool has_many_leaves_;
+#endif
+};
 
 // The last interval of each row is open. The complete ones are in `pieces`.
 class BatchPacker {
  public:
   BatchPacker(const RecordFormat& format, const RecordRows& rows, std::vector<Piece>& pieces)
-      : format_(format), row_count_(rows.row_count), rows_(pad_rows(rows)), pieces_(pieces) {
-    std::fill_n(lows_.begin(), rows_.row_count, kWholeInterval.low);
-    std::fill_n(widths_.begin(), rows_.row_count, kWholeInterval.width);
-    std::fill_n(open_pieces_.begin(), rows_.row_count, 0);
+      : format_(format),
+        row_count_(rows.row_count),
+        rows_(pad_rows(rows)),
+        pieces_(pieces),
+        first_piece_(pieces.size()) {
+    const WideTag tag;
+    for (std::size_t index = 0; index < rows_.row_count; index += hn::Lanes(tag)) {
+      hn::Store(hn::Set(tag, kWholeInterval.low), tag, &buffers_[0].lows[index]);
+      hn::Store(hn::Set(tag, kWholeInterval.width), tag, &buffers_[0].widths[index]);
+    }
   }
 
-  void append_value(std::size_t value_index, const ValueModel& model, const LeafTable& table) {
-    const std::int32_t* const features =
-        load_inputs(model.feature, model.radius, format_, value_index, rows_, features_.data());
-    const std::int32_t* const regressors =
-        load_inputs(model.regressor, model.radius, format_, value_index, rows_, regressors_.data());
-    const std::int32_t* const predictions = rows_.get_predictions(value_index);
-    const std::int32_t* const residuals = rows_.get_residuals(value_index);
-    const int unused_bits = std::countl_zero(format_.values[value_index].mask);
-    const bool has_raw_sign = model.has_raw_sign();
-    const CurveTable& curves = curves_;
-    const std::size_t row_count = row_count_;
-    // Short loops let the processor overlap the long dependency chains of several vectors.
-    for (std::size_t row = 0; row < row_count; row += kLaneCount) {
-      const LeafLanes leaves = table.select_leaves(model, load_words(features + row));
-      const auto [targets, signs] =
-          orient_values(has_raw_sign, load_words(regressors + row), load_words(predictions + row),
-                        load_words(residuals + row));
-      store_words(compute_errors(targets, get_magnitudes(load_words(regressors + row)),
-                                 leaves.slopes, leaves.biases, unused_bits),
-                  &errors_[row]);
-      store_words(leaves.distributions, &distributions_[row]);
-      store_words(signs, &signs_[row]);
-    }
-    for (std::size_t row = 0; row < row_count; row += kLaneCount) {
-      const Symbols symbols =
-          compute_symbols(curves, load_words(&errors_[row]), load_words(&distributions_[row]));
-      store_words(symbols.starts, &starts_[row]);
-      store_words(symbols.frequencies, &frequencies_[row]);
-      store_words(symbols.raw_bits, &raw_bits_[row]);
-      store_words(symbols.raw_bit_counts, &raw_bit_counts_[row]);
-    }
-    for (std::size_t row = 0; row < row_count; row += kLaneCount) {
-      append_symbols(row);
-    }
-    for (std::size_t row = 0; has_raw_sign && row < row_count; ++row) {
-      append_units(row, signs_[row] & 1, 1, 1);
+  // Short loops let the processor overlap the long dependency chains of several vectors.
+  void append_value(std::size_t value_index, const ValueModel& model, bool is_last) {
+    compute_row_errors(value_index, model);
+    compute_symbols(model);
+    const unsigned next_bit_count = is_last ? 0 : kFrequencyBits;
+    append_symbols(model.has_raw_sign() ? 0 : next_bit_count);
+    if (model.has_raw_sign()) {
+      append_signs(value_index, next_bit_count);
     }
   }
 
   void finish(const std::uint16_t* slots, Interval* records) {
     const std::size_t row_count = row_count_;
+    const OpenIntervals& open = *open_;
     const auto store_record = [&](std::size_t first, std::size_t lane) {
       const std::size_t index = first + locate_interval(lane);
-      records[slots[first + lane]] = {lows_[index], widths_[index]};
+      records[slots[first + lane]] = {open.lows[index], open.widths[index]};
     };
     std::size_t first = 0;
     for (; first + kLaneCount <= row_count; first += kLaneCount) {
@@ -120,100 +154,190 @@ class BatchPacker {
     for (std::size_t lane = 0; first + lane < row_count; ++lane) {
       store_record(first, lane);
     }
-    for (const std::size_t row : std::span(split_rows_).first(split_count_)) {
-      Interval& record = records[slots[row]];
-      pieces_[open_pieces_[row]].interval = std::exchange(record, {first_pieces_[row], 0});
+    for (std::size_t piece = pieces_.size(); piece-- > first_piece_;) {
+      Interval& record = records[slots[pieces_[piece].next]];
+      if (record.width != 0) {
+        pieces_.push_back({record});
+        record.low = pieces_.size() - 1;
+      }
+      pieces_[piece].next = static_cast<std::uint32_t>(record.low);
+      record = {piece, 0};
     }
   }
 
  private:
+  using WideTag = hn::CappedTag<std::uint64_t, (kLaneCount + 1) / 2>;
+  using WideVector = hn::Vec<WideTag>;
+
+  struct OpenIntervals {
+    RowArray<std::uint64_t> lows;
+    RowArray<std::uint64_t> widths;
+  };
+
   // The even rows of a vector precede its odd ones.
   static std::size_t locate_interval(std::size_t row) {
     return row / kLaneCount * kLaneCount + row % 2 * (kLaneCount / 2) + row % kLaneCount / 2;
   }
+  static std::size_t locate_row(std::size_t index) {
+    const std::size_t doubled = 2 * (index % kLaneCount);
+    return index / kLaneCount * kLaneCount + doubled % kLaneCount + doubled / kLaneCount;
+  }
 
-#if HWY_TARGET == HWY_SCALAR
-  void append_symbols(std::size_t row) { append_single_symbols(row, 1); }
-#else
-  using WideTag = hn::Repartition<std::uint64_t, UnsignedTag>;
-  using WideVector = hn::Vec<WideTag>;
-
-  // Most rows have room for the symbol in their open interval. The others are done one by one.
-  HWY_INLINE void append_symbols(std::size_t first_row) {
-    const UnsignedTag tag;
-    const WideTag wide_tag;
-    const Symbols symbols{load_words(&starts_[first_row]), load_words(&frequencies_[first_row]),
-                          load_words(&raw_bits_[first_row]),
-                          load_words(&raw_bit_counts_[first_row])};
-    const auto append_half = [&](std::size_t first, auto select_half) HWY_ATTR {
-      const auto multiply_low = [&](WideVector left, UnsignedVector right) HWY_ATTR {
-        return hn::MulEven(hn::BitCast(tag, left),
-                           hn::BitCast(tag, select_half(hn::BitCast(wide_tag, right))));
-      };
-      const WideVector widths = hn::Load(wide_tag, &widths_[first]);
-      const WideVector units = hn::ShiftRight<kFrequencyBits>(widths);
-      const WideVector high_units = hn::ShiftRight<kFrequencyBits + 32>(widths);
-      const WideVector raw_units =
-          (multiply_low(units, symbols.frequencies) +
-           hn::ShiftLeft<32>(multiply_low(high_units, symbols.frequencies))) >>
-          (select_half(hn::BitCast(wide_tag, symbols.raw_bit_counts)) & hn::Set(wide_tag, 63));
-      const WideVector offsets =
-          multiply_low(units, symbols.starts) + multiply_low(raw_units, symbols.raw_bits) +
-          hn::ShiftLeft<32>(multiply_low(high_units, symbols.starts) +
-                            multiply_low(hn::ShiftRight<32>(raw_units), symbols.raw_bits));
-      const WideVector high_bits = hn::Set(wide_tag, 0 - kMinIntervalWidth);
-      const auto is_full = hn::Or((units & high_bits) == hn::Zero(wide_tag),
-                                  (raw_units & high_bits) == hn::Zero(wide_tag));
-      hn::Store(hn::Load(wide_tag, &lows_[first]) + hn::IfThenZeroElse(is_full, offsets), wide_tag,
-                &lows_[first]);
-      hn::Store(hn::IfThenElse(is_full, widths, raw_units), wide_tag, &widths_[first]);
-      return to_bits(wide_tag, is_full);
-    };
-    const std::uint64_t even_bits =
-        append_half(first_row, [](WideVector pairs) HWY_ATTR { return pairs; });
-    const std::uint64_t odd_bits =
-        append_half(first_row + kLaneCount / 2,
-                    [](WideVector pairs) HWY_ATTR { return hn::ShiftRight<32>(pairs); });
-    if (HWY_UNLIKELY((even_bits | odd_bits) != 0)) {
-      append_single_symbols(first_row, even_bits | odd_bits << kLaneCount / 2);
+  HWY_INLINE void compute_row_errors(std::size_t value_index, const ValueModel& model) {
+    const std::int32_t* const features =
+        load_inputs(model.feature, model.radius, format_, value_index, rows_, leaves_.data());
+    const std::int32_t* const regressors =
+        load_inputs(model.regressor, model.radius, format_, value_index, rows_, errors_.data());
+    const std::int32_t* const predictions = rows_.get_predictions(value_index);
+    const std::int32_t* const residuals = rows_.get_residuals(value_index);
+    const int unused_bits = std::countl_zero(format_.values[value_index].mask);
+    const bool has_raw_sign = model.has_raw_sign();
+    const LeafTable table(model);
+    const std::size_t row_count = row_count_;
+    for (std::size_t row = 0; row < row_count; row += kLaneCount) {
+      const UnsignedVector leaves = table.locate_leaves(load_words(features + row));
+      const UnsignedVector inputs = load_words(regressors + row);
+      const UnsignedVector targets = orient_values(
+          has_raw_sign, inputs, load_words(predictions + row), load_words(residuals + row));
+      store_words(compute_errors(targets, get_magnitudes(inputs), table.get_slopes(leaves),
+                                 table.get_biases(leaves), unused_bits),
+                  &errors_[row]);
+      store_words(leaves, &leaves_[row]);
     }
+    // The padding must take no slow path.
+    const std::size_t last = (row_count - 1) / kLaneCount * kLaneCount;
+    store_words(
+        hn::IfThenElseZero(hn::FirstN(UnsignedTag(), row_count - last), load_words(&errors_[last])),
+        &errors_[last]);
+  }
+
+  HWY_INLINE void compute_symbols(const ValueModel& model) {
+    const UnitTable table(curves_, model);
+    const std::size_t row_count = row_count_;
+    for (std::size_t row = 0; row < row_count; row += kLaneCount) {
+      const UnsignedVector errors = load_words(&errors_[row]);
+      const auto [tokens, offsets, offset_bits] = split_magnitudes(get_magnitudes(errors));
+      store_words(table.look_up(load_words(&leaves_[row]), tokens), &units_[row]);
+      store_words((offsets + offsets) | hn::ShiftRight<31>(errors), &raw_bits_[row]);
+      store_words(offset_bits + hn::Min(tokens, broadcast(1)), &raw_bit_counts_[row]);
+    }
+  }
+
+  // Requires room for a token in each open interval, and leaves room for `next_bit_count` bits.
+  // Vectors ignore the lack of room, and the few rows concerned are then done again one by one.
+  HWY_INLINE void append_symbols(unsigned next_bit_count) {
+    const OpenIntervals& previous = *open_;
+    open_ = &buffers_[open_ == buffers_.data() ? 1 : 0];
+    const WideTag tag;
+    const auto find_narrow = [&](WideVector widths) HWY_ATTR {
+      return (widths & hn::Set(tag, 0 - (kMinIntervalWidth << next_bit_count))) == hn::Zero(tag);
+    };
+    if (hn::AllFalse(tag, find_narrow(multiply_intervals(previous, *open_)))) {
+      return;
+    }
+    const std::size_t index_count = (row_count_ + kLaneCount - 1) / kLaneCount * kLaneCount;
+    for (std::size_t first = 0; first < index_count; first += 64) {
+      std::uint64_t bits = 0;
+      for (std::size_t lane = 0; lane < std::min<std::size_t>(index_count - first, 64);
+           lane += hn::Lanes(tag)) {
+        bits |= to_bits(tag, find_narrow(hn::Load(tag, &open_->widths[first + lane]))) << lane;
+      }
+      for_each_bit(bits, first, [&](std::size_t index) HWY_ATTR {
+        if (const std::size_t row = locate_row(index);
+            open_->widths[index] < kMinIntervalWidth && row < row_count_) [[unlikely]] {
+          open_->lows[index] = previous.lows[index];
+          open_->widths[index] = previous.widths[index];
+          const auto units = static_cast<Word>(units_[row]);
+          append_units(index, units & UINT16_MAX, units >> 16, kFrequencyBits);
+          append_units(index, raw_bits_[row], 1, raw_bit_counts_[row]);
+        }
+        make_room(index, next_bit_count);
+      });
+    }
+  }
+
+  // Returns the least widths.
+#if HWY_TARGET == HWY_SCALAR
+  WideVector multiply_intervals(const OpenIntervals& previous, OpenIntervals& result) const {
+    static_cast<void>(previous);
+    result.widths.fill(0);
+    return hn::Zero(WideTag());
+  }
+#else
+  HWY_INLINE WideVector multiply_intervals(const OpenIntervals& previous,
+                                           OpenIntervals& result) const {
+    const WideTag tag;
+    const std::size_t row_count = row_count_;
+    // `right` is below 2^32.
+    const auto multiply = [&](WideVector left, WideVector right) HWY_ATTR {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+      return WideVector{_mm512_mullo_epi64(left.raw, right.raw)};
+#else
+      const auto factors = hn::BitCast(UnsignedTag(), right);
+      return hn::MulEven(hn::BitCast(UnsignedTag(), left), factors) +
+             hn::ShiftLeft<32>(
+                 hn::MulEven(hn::BitCast(UnsignedTag(), hn::ShiftRight<32>(left)), factors));
+#endif
+    };
+    const auto multiply_half = [&](std::size_t first, WideVector starts, WideVector frequencies,
+                                   WideVector raw_bits, WideVector raw_bit_counts) HWY_ATTR {
+      const WideVector units =
+          hn::ShiftRight<kFrequencyBits>(hn::Load(tag, &previous.widths[first]));
+      const WideVector widths = multiply(units, frequencies) >> raw_bit_counts;
+      hn::Store(hn::Load(tag, &previous.lows[first]) + multiply(units, starts) +
+                    multiply(widths, raw_bits),
+                tag, &result.lows[first]);
+      hn::Store(widths, tag, &result.widths[first]);
+      return widths;
+    };
+    const WideVector low_half = hn::Set(tag, UINT32_MAX);
+    const WideVector low_quarter = hn::Set(tag, UINT16_MAX);
+    WideVector least_widths = hn::Set(tag, kWholeInterval.width);
+    for (std::size_t row = 0; row < row_count; row += kLaneCount) {
+      const WideVector units = hn::BitCast(tag, load_words(&units_[row]));
+      const WideVector raw_bits = hn::BitCast(tag, load_words(&raw_bits_[row]));
+      const WideVector counts = hn::BitCast(tag, load_words(&raw_bit_counts_[row]));
+      const WideVector even_widths =
+          multiply_half(row, units & low_quarter, hn::ShiftRight<16>(units) & low_quarter,
+                        raw_bits & low_half, counts & low_half);
+      const WideVector odd_widths = multiply_half(
+          row + kLaneCount / 2, hn::ShiftRight<32>(units) & low_quarter, hn::ShiftRight<48>(units),
+          hn::ShiftRight<32>(raw_bits), hn::ShiftRight<32>(counts));
+      least_widths = hn::Min(least_widths, hn::Min(even_widths, odd_widths));
+    }
+    return least_widths;
   }
 #endif
 
-  // `full_bits` is in the order of locate_interval.
-  HWY_NOINLINE void append_single_symbols(std::size_t first_row, std::uint64_t full_bits) {
-    for (; full_bits != 0; full_bits &= full_bits - 1) {
-      const auto doubled = 2 * static_cast<std::size_t>(std::countr_zero(full_bits));
-      const std::size_t row = first_row + doubled % kLaneCount + doubled / kLaneCount;
-      if (row < row_count_) {
-        append_units(row, starts_[row], frequencies_[row], kFrequencyBits);
-        append_units(row, raw_bits_[row], 1, raw_bit_counts_[row]);
-      } else {
-        widths_[locate_interval(row)] = kWholeInterval.width;
-      }
+  void append_signs(std::size_t value_index, unsigned next_bit_count) {
+    const std::int32_t* const predictions = rows_.get_predictions(value_index);
+    const std::int32_t* const residuals = rows_.get_residuals(value_index);
+    for (std::size_t row = 0; row < row_count_; ++row) {
+      const Word content = static_cast<Word>(predictions[row]) + static_cast<Word>(residuals[row]);
+      append_units(locate_interval(row), content >> 31, 1, 1);
+      make_room(locate_interval(row), next_bit_count);
     }
   }
 
-  HWY_INLINE void append_units(std::size_t row, Word first, Word count, unsigned bit_count) {
-    const std::size_t index = locate_interval(row);
-    if (!can_extend_interval(widths_[index], bit_count)) {
-      start_piece(row, {std::exchange(lows_[index], kWholeInterval.low),
-                        std::exchange(widths_[index], kWholeInterval.width)});
-    }
-    const std::uint64_t unit = widths_[index] >> bit_count;
-    lows_[index] += unit * first;
-    widths_[index] = unit * count;
+  HWY_INLINE void append_units(std::size_t index, Word first, Word count, unsigned bit_count) {
+    make_room(index, bit_count);
+    const std::uint64_t unit = open_->widths[index] >> bit_count;
+    open_->lows[index] += unit * first;
+    open_->widths[index] = unit * count;
   }
 
-  void start_piece(std::size_t row, Interval complete) {
-    if (open_pieces_[row] == 0) {
-      split_rows_[split_count_++] = static_cast<std::uint16_t>(row);
-      first_pieces_[row] = open_pieces_[row] = static_cast<std::uint32_t>(pieces_.size());
-      pieces_.emplace_back();
+  // Until `finish`, Piece::next holds the row.
+  HWY_INLINE void make_room(std::size_t index, unsigned bit_count) {
+    if (can_extend_interval(open_->widths[index], bit_count)) {
+      return;
     }
-    const auto next = static_cast<std::uint32_t>(pieces_.size());
-    pieces_[std::exchange(open_pieces_[row], next)] = {complete, next};
-    pieces_.emplace_back();
+    const Interval complete{std::exchange(open_->lows[index], kWholeInterval.low),
+                            std::exchange(open_->widths[index], kWholeInterval.width)};
+    if (const std::size_t row = locate_row(index); row < row_count_) {
+      Piece& piece = pieces_.emplace_back();
+      piece.interval = complete;
+      piece.next = static_cast<std::uint32_t>(row);
+    }
   }
 
   const RecordFormat& format_;
@@ -221,19 +345,12 @@ class BatchPacker {
   const std::size_t row_count_;
   const RecordRows rows_;  // Padded to whole vectors.
   std::vector<Piece>& pieces_;
-  std::size_t split_count_ = 0;
-  RowArray<std::uint16_t> split_rows_;  // Those with several pieces.
-  RowArray<std::uint32_t> first_pieces_;
-  RowArray<std::uint32_t> open_pieces_;  // 0 for a row that is not split.
-  RowArray<std::uint64_t> lows_;
-  RowArray<std::uint64_t> widths_;
-  RowArray<std::int32_t> features_;
-  RowArray<std::int32_t> regressors_;
-  RowArray<std::int32_t> distributions_;
-  RowArray<std::int32_t> errors_;
-  RowArray<std::int32_t> signs_;
-  RowArray<std::int32_t> starts_;
-  RowArray<std::int32_t> frequencies_;
+  const std::size_t first_piece_;
+  std::array<OpenIntervals, 2> buffers_;
+  OpenIntervals* open_ = buffers_.data();
+  RowArray<std::int32_t> leaves_;  // Or, before them, the features.
+  RowArray<std::int32_t> errors_;  // Or the regressors.
+  RowArray<std::int32_t> units_;   // See UnitTable::look_up.
   RowArray<std::int32_t> raw_bits_;
   RowArray<std::int32_t> raw_bit_counts_;
 };
@@ -242,20 +359,14 @@ class BatchPacker {
 
 void pack_batch(const RecordFormat& format, const RecordTable& table, const RecordRows& rows,
                 const std::uint16_t* slots, Interval* records, std::vector<Piece>& pieces) {
-  const CurveTable& curves = get_curves();
-  // Vector loads would wait for scalar stores that have just been made.
-  std::array<LeafTable, kMaxValueCount> leaf_tables;
-  for (std::size_t index = 0; index < format.values.size(); ++index) {
-    const ValueModel& model = get_model(format, table, index);
-    leaf_tables[index].load_leaves(model);
-    for (const Leaf& leaf : std::span(model.leaves).first(model.threshold_count + 1U)) {
-      prefetch_bytes(&curves[leaf.distribution.curve], 1);
-    }
+  for (std::size_t row = 0; row < rows.row_count; row += kCacheLineBytes / sizeof(Interval)) {
+    hwy::Prefetch(records + slots[row]);
   }
   BatchPacker packer(format, rows, pieces);
   for (std::size_t position = 0; position < format.values.size(); ++position) {
     const std::size_t index = format.get_coded_value(position);
-    packer.append_value(index, get_model(format, table, index), leaf_tables[index]);
+    packer.append_value(index, get_model(format, table, index),
+ position + 1 == format.values.size());
   }
   packer.finish(slots, records);
 }

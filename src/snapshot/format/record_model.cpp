@@ -73,7 +73,8 @@ void write_model(BitWriter& writer, const ValueModel& model) {
     writer.write_golomb(model.thresholds[index] - (index == 0 ? 0 : model.thresholds[index - 1]));
   }
   int previous_curve = Distribution().curve;
-  for (const Leaf& leaf : std::span(model.leaves).first(model.threshold_count + 1U)) {
+  for (std::size_t index = 0; index <= model.threshold_count; ++index) {
+    const Leaf leaf = model.get_leaf(index);
     if (model.regressor.kind != InputKind::kNone) {
       write_rounded(writer, leaf.slope);
     }
@@ -98,7 +99,8 @@ ValueModel read_model(BitReader& reader, const RecordFormat& format, std::size_t
     model.thresholds[index] = read_number(reader) + (index == 0 ? 0 : model.thresholds[index - 1]);
   }
   Word curve = Distribution().curve;
-  for (Leaf& leaf : std::span(model.leaves).first(model.threshold_count + 1U)) {
+  for (std::size_t index = 0; index <= model.threshold_count; ++index) {
+    Leaf leaf;
     leaf.slope = model.regressor.kind != InputKind::kNone ? read_rounded(reader) : 0;
     leaf.bias = read_rounded(reader);
     leaf.distribution.zero_frequency =
@@ -109,6 +111,7 @@ ValueModel read_model(BitReader& reader, const RecordFormat& format, std::size_t
       return {};
     }
     leaf.distribution.curve = static_cast<std::uint16_t>(curve);
+    model.set_leaf(index, leaf);
   }
   return model;
 }
@@ -144,7 +147,7 @@ const ValueModel& get_default_model(const RecordFormat& format, std::size_t valu
     std::array<ValueModel, kMaxValueCount> models{};
     for (std::size_t index = 0; index < models.size(); ++index) {
       models[index].regressor = {InputKind::kTravel, static_cast<std::uint8_t>(index)};
-      models[index].leaves[0].slope = 1 << kSlopeShift;
+      models[index].slopes[0] = 1 << kSlopeShift;
     }
     return models;
   }();

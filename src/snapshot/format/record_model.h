@@ -66,22 +66,42 @@ struct Leaf {
   Distribution distribution;
 };
 
+// The leaves are stored by parameter, so that a vector of rows can look them up at once.
 struct ValueModel {
+  template <class Value>
+  using LeafArray = std::array<Value, kMaxLeafCount>;
+  static constexpr Word kNoThreshold = UINT32_MAX;
+  static constexpr LeafArray<Word> kNoThresholds = [] {
+    LeafArray<Word> values{};
+    values.fill(kNoThreshold);
+    return values;
+  }();
+
   [[nodiscard]] bool has_raw_sign() const { return regressor.kind == InputKind::kComplement; }
-  [[nodiscard]] const Leaf& select_leaf(std::int32_t feature_value) const {
-    std::size_t index = 0;
-    for (std::size_t entry = 0; entry < threshold_count; ++entry) {
-      index += get_magnitude(feature_value) > thresholds[entry] ? 1 : 0;
+  [[nodiscard]] Leaf get_leaf(std::size_t index) const {
+    return {slopes[index], biases[index], distributions[index]};
+  }
+  void set_leaf(std::size_t index, const Leaf& leaf) {
+    slopes[index] = leaf.slope;
+    biases[index] = leaf.bias;
+    distributions[index] = leaf.distribution;
+  }
+  [[nodiscard]] Leaf select_leaf(std::int32_t feature_value) const {
+    Word index = 0;
+    for (const Word threshold : thresholds) {
+      index += get_magnitude(feature_value) > threshold ? 1 : 0;
     }
-    return leaves[index];
+    return get_leaf(index);
   }
 
   ModelInput regressor;
   ModelInput feature;
   std::uint16_t radius = 0;
   std::uint16_t threshold_count = 0;
-  std::array<Word, kMaxLeafCount - 1> thresholds{};  // Ascending.
-  std::array<Leaf, kMaxLeafCount> leaves;
+  LeafArray<Word> thresholds = kNoThresholds;  // Ascending, and kNoThreshold after the last.
+  LeafArray<std::int32_t> slopes{};
+  LeafArray<std::int32_t> biases{};
+  LeafArray<Distribution> distributions;
 };
 
 // Writes `input` of the value `value_index` for each row.

@@ -43,19 +43,16 @@ inline HWY_NOINLINE const std::int32_t* load_inputs(ModelInput input, Word radiu
   return buffer;
 }
 
-// Values with the sign that makes their regressor positive, which is what a leaf predicts.
-struct OrientedLanes {
-  UnsignedVector targets;
-  UnsignedVector signs;  // All bits are set where the value was negated.
-};
-
-HWY_INLINE OrientedLanes orient_values(bool has_raw_sign, UnsignedVector regressors,
-                                       UnsignedVector predictions, UnsignedVector residuals) {
-  const UnsignedVector values = has_raw_sign ? residuals + predictions : residuals;
-  const UnsignedVector signs =
-      hn::BitCast(UnsignedTag(),
-                  hn::BroadcastSignBit(hn::BitCast(IntTag(), has_raw_sign ? values : regressors)));
-  return {(values ^ signs) - signs, signs};
+// Returns the values with the sign that makes their regressor positive, which is what a leaf
+// predicts.
+HWY_INLINE UnsignedVector orient_values(bool has_raw_sign, UnsignedVector regressors,
+                                        UnsignedVector predictions, UnsignedVector residuals) {
+  if (has_raw_sign) {
+    return get_magnitudes(residuals + predictions);
+  }
+  const auto is_negative =
+      hn::RebindMask(UnsignedTag(), hn::BitCast(IntTag(), regressors) < hn::Zero(IntTag()));
+  return hn::IfThenElse(is_negative, broadcast(0) - residuals, residuals);
 }
 
 // Returns the targets minus Leaf::predict, for a value whose top `unused_bits` bits do not count.
@@ -87,62 +84,93 @@ HWY_INLINE TokenLanes split_magnitudes(UnsignedVector magnitudes) {
           offset_bits};
 }
 
-// The vector form of ValueModel::select_leaf, which returns the index of the leaf.
-HWY_INLINE IntVector locate_leaves(const ValueModel& model, UnsignedVector features) {
-  const UnsignedVector magnitudes = get_magnitudes(features);
-  IntVector indices = hn::Zero(IntTag());
-  for (std::size_t index = 0; index < model.threshold_count; ++index) {
-    const auto is_above = hn::RebindMask(IntTag(), magnitudes > broadcast(model.thresholds[index]));
-    indices = hn::IfThenElse(is_above, indices + hn::Set(IntTag(), 1), indices);
-  }
-  return indices;
-}
-
-struct LeafLanes {
-  UnsignedVector slopes;
-  UnsignedVector biases;
-  // The zero frequency, and in the upper half the offset in bytes of the curve in CurveTable.
-  UnsignedVector distributions;
-};
-
-// The leaves of one model, by parameter.
-class LeafTable {
+// One parameter of each leaf of a model, which must outlive it.
+class LeafParameter {
  public:
-  HWY_INLINE void load_leaves(const ValueModel& model) {
-    static_assert(sizeof(CurveTable) <= UINT16_MAX);
-    slopes_ = biases_ = distributions_ = {};
-    for (std::size_t index = 0; index <= model.threshold_count; ++index) {
-      const Leaf& leaf = model.leaves[index];
-      slopes_[index] = leaf.slope;
-      biases_[index] = leaf.bias;
-      distributions_[index] = static_cast<std::int32_t>(
-          leaf.distribution.zero_frequency | leaf.distribution.curve * sizeof(Curve) << 16);
-    }
-  }
-
-  [[nodiscard]] HWY_INLINE LeafLanes select_leaves(const ValueModel& model,
-                                                   UnsignedVector features) const {
-    const IntVector indices = locate_leaves(model, features);
-    return {look_up(slopes_, indices), look_up(biases_, indices), look_up(distributions_, indices)};
-  }
-
- private:
-  struct alignas(64) Parameters : std::array<std::int32_t, 16> {};
-
-  static HWY_INLINE UnsignedVector look_up(const Parameters& values, IntVector indices) {
-    const IntTag tag;
 #if HWY_MAX_BYTES >= 32 && HWY_ARCH_X86
-    static_assert(kMaxLeafCount <= 8);
-    return hn::BitCast(UnsignedTag(), hn::TableLookupLanes(hn::Load(tag, values.data()),
-                                                           hn::IndicesFromVec(tag, indices)));
+  static constexpr bool kIsInRegister = true;
+
+  template <class Value>
+  HWY_INLINE explicit LeafParameter(const ValueModel::LeafArray<Value>& values) {
+    static_assert(sizeof values == 32);
+    const auto lanes =
+        hn::LoadU(hn::Full256<Word>(), reinterpret_cast<const Word*>(values.data()));
+#if HWY_MAX_BYTES == 32
+    values_ = lanes;
 #else
-    return hn::BitCast(UnsignedTag(), hn::GatherIndex(tag, values.data(), indices));
+    values_ = hn::ZeroExtendVector(UnsignedTag(), lanes);
 #endif
   }
 
-  Parameters slopes_;
-  Parameters biases_;
-  Parameters distributions_;
+  [[nodiscard]] HWY_INLINE UnsignedVector look_up(UnsignedVector leaves) const {
+    return hn::TableLookupLanes(values_, hn::IndicesFromVec(UnsignedTag(), leaves));
+  }
+
+ private:
+  UnsignedVector values_;
+#else
+  static constexpr bool kIsInRegister = false;
+
+  template <class Value>
+  HWY_INLINE explicit LeafParameter(const ValueModel::LeafArray<Value>& values)
+      : values_(reinterpret_cast<const Word*>(values.data())) {}
+
+  [[nodiscard]] HWY_INLINE UnsignedVector look_up(UnsignedVector leaves) const {
+    return hn::GatherIndex(UnsignedTag(), values_, hn::BitCast(IntTag(), leaves));
+  }
+
+ private:
+  const Word* values_;
+#endif
+};
+
+// The vector form of ValueModel::select_leaf. The model must outlive it.
+class LeafTable {
+ public:
+  HWY_INLINE explicit LeafTable(const ValueModel& model)
+      : model_(model),
+        middle_threshold_(broadcast(model.thresholds[3])),
+        lower_threshold_(broadcast(model.thresholds[1])),
+        upper_threshold_(broadcast(model.thresholds[5])),
+        thresholds_(model.thresholds),
+        slopes_(model.slopes),
+        biases_(model.biases) {}
+
+  [[nodiscard]] HWY_INLINE UnsignedVector locate_leaves(UnsignedVector features) const {
+    const UnsignedVector magnitudes = get_magnitudes(features);
+    UnsignedVector leaves = broadcast(0);
+    const auto advance_leaves = [&](UnsignedVector thresholds, Word step) HWY_ATTR {
+      leaves = hn::IfThenElse(magnitudes > thresholds, leaves + broadcast(step), leaves);
+    };
+    if constexpr (LeafParameter::kIsInRegister) {
+      static_assert(kMaxLeafCount == 8);
+      advance_leaves(middle_threshold_, 4);
+      advance_leaves(
+          hn::IfThenElse(magnitudes > middle_threshold_, upper_threshold_, lower_threshold_), 2);
+      advance_leaves(thresholds_.look_up(leaves), 1);
+    } else {
+      for (std::size_t index = 0; index < model_.threshold_count; ++index) {
+        advance_leaves(broadcast(model_.thresholds[index]), 1);
+      }
+    }
+    return leaves;
+  }
+
+  [[nodiscard]] HWY_INLINE UnsignedVector get_slopes(UnsignedVector leaves) const {
+    return slopes_.look_up(leaves);
+  }
+  [[nodiscard]] HWY_INLINE UnsignedVector get_biases(UnsignedVector leaves) const {
+    return biases_.look_up(leaves);
+  }
+
+ private:
+  const ValueModel& model_;
+  UnsignedVector middle_threshold_;  // These three start a binary search.
+  UnsignedVector lower_threshold_;
+  UnsignedVector upper_threshold_;
+  LeafParameter thresholds_;
+  LeafParameter slopes_;
+  LeafParameter biases_;
 };
 
 }  // namespace tickwire::HWY_NAMESPACE
