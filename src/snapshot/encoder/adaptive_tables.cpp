@@ -43,8 +43,16 @@ AdaptiveTables::AdaptiveTables(const CodecPlan& plan, const RecordFormats& forma
       formats_(formats),
       entries_(plan.types.size() * kTablesPerType),
       versions_(entries_.size()) {
+  used_indices_.reserve(entries_.size());
   queue_.reserve(entries_.size());
   draft_.reserve(plan.max_public_column_count + 2);
+}
+
+void AdaptiveTables::prefetch_entries() const {
+  for (const std::size_t index : used_indices_) {
+    prefetch_object(entries_[index]);
+    prefetch_object(get_format(index));
+  }
 }
 
 void AdaptiveTables::start_tick(Tick tick) {
@@ -60,11 +68,21 @@ void AdaptiveTables::start_tick(Tick tick) {
   while (row_budget_ > 0 && !queue_.empty()) {
     fit_next_value();
   }
+  // A tick mostly uses the tables of the previous one.
+  for (const std::size_t index : used_indices_) {
+    entries_[index].is_used = false;
+    prefetch_elements(entries_[index].table);
+    prefetch_elements(get_format(index).values);
+  }
+  used_indices_.clear();
 }
 
 const RecordTable& AdaptiveTables::prepare_table(std::size_t index, const RecordRows& rows,
                                                  const std::uint16_t* slots) {
   Entry& entry = entries_[index];
+  if (!std::exchange(entry.is_used, true)) {
+    used_indices_.push_back(static_cast<std::uint16_t>(index));
+  }
   encoded_row_count_ += static_cast<std::int64_t>(rows.row_count);
   const bool is_urgent = is_takeover_ && get_table_class(index) != RecordClass::kDirect;
   entry.waiting_row_count +=

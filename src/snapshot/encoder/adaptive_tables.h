@@ -22,6 +22,8 @@ class AdaptiveTables {
   // For a takeover, whose clients are all playing: fits more tables at first, from fewer rows, and
   // refits those of chunks first.
   void prioritize_first_fits() { is_takeover_ = true; }
+  // Prefetches what `start_tick` reads.
+  void prefetch_entries() const;
   // Continues the pending fits, within a budget. Does nothing if `tick` is the current one.
   void start_tick(Tick tick);
   // Samples `rows`, whose objects are `slots`, and returns the table to encode them with. A table
@@ -52,6 +54,7 @@ class AdaptiveTables {
     std::uint32_t target_row_count = 0;
     std::size_t waiting_row_count = 0;  // Encoded since it was queued.
     bool is_queued = false;
+    bool is_used = false;  // In this tick.
     UninitializedBuffer<std::int32_t> sample;  // The arrays of RecordRows, and then the slots.
   };
 
@@ -66,6 +69,7 @@ class AdaptiveTables {
   const RecordFormats& formats_;
   std::vector<Entry> entries_;
   std::vector<std::uint16_t> versions_;
+  std::vector<std::uint16_t> used_indices_;
   std::uint64_t change_count_ = 0;
   bool is_takeover_ = false;
   std::optional<Tick> tick_;

@@ -41,8 +41,10 @@ void add_residuals(const TickRecord& record, const Coupling* couplings, Word tic
         const UnsignedVector value = load_narrow_words(residuals + lane);
         std::int32_t* sum = sums + word_index + lane;
         store_words(load_words(sum) + value, sum);
-        sum += coupling.position_offset;
-        store_words(load_words(sum) + value * factor, sum);
+        if (coupling.multiplier != 0) {
+          sum += coupling.position_offset;
+          store_words(load_words(sum) + value * factor, sum);
+        }
       }
     }
   };

@@ -66,20 +66,20 @@ void ColumnClassifier::add_update_costs(const TypePlan& type, const RecordFormat
   const World& world = history_.get_newest_world();
   MaskBuffer buffer;
   const MaskSpan candidates = std::span(buffer).first(type.range.stride / 64);
-  find_update_candidates(type, format, world, window, candidates);
-  const std::size_t candidate_count = count_bits(candidates);
-  const std::size_t step = (candidate_count + kMaxSampledObjectCount - 1) / kMaxSampledObjectCount;
-  std::array<std::uint16_t, kMaxSampledObjectCount + 1> slots;
-  std::size_t row_count = 0;
-  std::size_t rank = 0;
-  for_each_bit(candidates, [&](std::size_t slot) {
-    slots[row_count] = static_cast<std::uint16_t>(slot);
-    row_count += rank++ % step == 0 ? 1 : 0;
-  });
-  if (row_count == 0) {
+  std::ranges::fill(candidates, ~std::uint64_t{0});
+  if (!keep_updated_slots(type, format, world, window, candidates)) {
     return;
   }
-  const RecordRows rows = builder.build_updates(format, world, window, {slots.data(), row_count});
+  const std::size_t candidate_count = count_bits(candidates);
+  const std::size_t step = (candidate_count + kMaxSampledObjectCount - 1) / kMaxSampledObjectCount;
+  std::size_t rank = 0;
+  for (std::uint64_t& word : candidates) {
+    for_each_bit(std::exchange(word, 0), 0,
+                 [&](std::size_t bit) { word |= std::uint64_t{rank++ % step == 0} << bit; });
+  }
+  builder.select_slots(candidates);
+  const RecordRows rows = builder.build_updates(format, world, window);
+  const std::size_t row_count = rows.row_count;
   for (std::size_t index = 0; index < format.column_count; ++index) {
     const ValueFormat& value = format.values[index];
     std::array<std::int32_t, kMaxSampledObjectCount> travels;

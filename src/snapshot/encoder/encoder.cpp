@@ -190,6 +190,7 @@ void SnapshotEncoder::encode(std::span<SnapshotRequest> requests, Bytes& output)
   ChangeWindow& window = workspace.window;
   SharedRecords& records = workspace.records;
 
+  state_->tables.prefetch_entries();
   state_->update_division(history_, workspace, division_);
   state_->floor_finder.sample_tick(state_->division.formats, window);
   state_->planner.select_objects(views, workspace.selector);

@@ -4,117 +4,169 @@
 #define HWY_TARGET_INCLUDE "snapshot/encoder/row_builder.cpp"
 #include <hwy/foreach_target.h>
 
-#include "world/simd-inl.h"
+#include "snapshot/kernels/bit_list-inl.h"
+#include "snapshot/kernels/motion-inl.h"
+#include "snapshot/kernels/vector_array-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 namespace {
 
-// The slots of a batch as masks of whole vectors, if they are dense enough for that to be quicker.
-class DenseSlots {
- public:
-  explicit DenseSlots(Indices slots) : first_slot_(slots.front() / 64 * 64) {
-    const std::size_t slot_count = slots.back() + 1U - first_slot_;
-    if (slot_count > std::min(kMaxSlotsPerRow * slots.size(), 64 * words_.size()) ||
-        kLaneCount < 8) {
-      return;
-    }
-    slot_count_ = slot_count;
-    std::array<std::uint8_t, 64 * kMaxWordCount> flags;
-    const std::size_t word_count = (slot_count + 63) / 64;
-    std::fill_n(flags.begin(), 64 * word_count, 0);
-    for (const std::size_t slot : slots) {
-      flags[slot - first_slot_] = 1;
-    }
-    const hn::CappedTag<std::uint8_t, 64> tag;
-    for (std::size_t word = 0; word < word_count; ++word) {
-      std::uint64_t bits = 0;
-      for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(tag)) {
-        bits |= to_bits(tag, hn::LoadU(tag, &flags[64 * word + lane]) != hn::Zero(tag)) << lane;
-      }
-      words_[word] = bits;
+constexpr std::size_t kLaneCount = hn::MaxLanes(UnsignedTag());
+
+// Splits each selected word into a residual, which is its change minus `offset`, and a prediction.
+// Overwrites up to one vector after the rows.
+HWY_INLINE void load_column(const RowSelection& selection, const std::int32_t* words,
+                            const std::int32_t* changes, Word offset, Word mask,
+                            std::int32_t* residuals, std::int32_t* predictions) {
+  const int unused_bits = std::countl_zero(mask);
+  std::size_t row = 0;
+  for (const auto [slot, bits] : std::span(selection.groups).first(selection.group_count)) {
+    const UnsignedVector differences =
+        extend_lane_signs(load_words(changes + slot) - broadcast(offset), unused_bits);
+    store_words(compress_lanes(differences, bits), residuals + row);
+    store_words(compress_lanes((load_words(words + slot) - differences) & broadcast(mask), bits),
+                predictions + row);
+    row += static_cast<std::size_t>(std::popcount(Word{bits}));
+  }
+}
+
+HWY_INLINE void fill_rows(std::int32_t* output, std::size_t row_count, Word value) {
+  for (std::size_t row = 0; row < row_count; row += kLaneCount) {
+    store_words(broadcast(value), output + row);
+  }
+}
+
+// Moves the travel of a motion that is not linear from the residuals to the predictions.
+void predict_travel(const RecordFormat& format, std::size_t index, Word age,
+                    const RecordRows& rows) {
+  const ValueFormat& value = format.values[index];
+  const Motion motion = value.column->motion;
+  const UnsignedVector velocity_mask = broadcast(format.values[value.velocity_index].mask);
+  for (std::size_t row = 0; row < rows.row_count; row += kLaneCount) {
+    const UnsignedVector velocities = load_words(rows.get_predictions(value.velocity_index) + row) -
+                                      broadcast(motion.acceleration * age);
+    const UnsignedVector travels =
+        compute_travels(motion, velocities & velocity_mask, broadcast(age));
+    std::int32_t* const residuals = rows.get_residuals(index) + row;
+    std::int32_t* const predictions = rows.get_predictions(index) + row;
+    store_words(extend_lane_signs(load_words(residuals) - travels, std::countl_zero(value.mask)),
+                residuals);
+    store_words((load_words(predictions) + travels) & broadcast(value.mask), predictions);
+  }
+}
+
+// Returns the slots of a block that have a residual in a column of `format`.
+HWY_INLINE std::uint64_t find_changed_slots(const RecordFormat& format,
+                                            const std::int32_t* residuals) {
+  const UnsignedTag tag;
+  auto changes = make_zero_vectors<64 / kLaneCount>(tag);
+  for (const ValueFormat& value : std::span(format.values).first(format.column_count)) {
+    const std::int32_t* const words = residuals + value.column->first_word;
+    for (std::size_t index = 0; index < changes.size(); ++index) {
+      changes[index] =
+          changes[index] | (load_words(words + index * kLaneCount) & broadcast(value.mask));
     }
   }
-
-  [[nodiscard]] bool is_usable() const { return slot_count_ != 0; }
-
-  // Overwrites up to one vector after the rows.
-  HWY_INLINE void compress_columns(const std::int32_t* first_column,
-                                   const std::int32_t* second_column, std::int32_t* first_rows,
-                                   std::int32_t* second_rows) const {
-    for (std::size_t offset = 0, row = 0; offset < slot_count_; offset += kLaneCount) {
-      const std::uint64_t bits = words_[offset / 64] >> offset % 64 & make_low_mask(kLaneCount);
-      const std::size_t slot = first_slot_ + offset;
-      store_words(compress_lanes(load_words(first_column + slot), bits), first_rows + row);
-      store_words(compress_lanes(load_words(second_column + slot), bits), second_rows + row);
-      row += static_cast<std::size_t>(std::popcount(bits));
-    }
+  std::uint64_t bits = 0;
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    bits |= to_bits(tag, changes[index] != hn::Zero(tag)) << index * kLaneCount;
   }
-
- private:
-  static constexpr std::size_t kLaneCount = hn::MaxLanes(UnsignedTag());
-  static constexpr std::size_t kMaxSlotsPerRow = kLaneCount / 3;
-  static constexpr std::size_t kMaxWordCount = 24;
-
-  std::size_t first_slot_;
-  std::size_t slot_count_ = 0;
-  std::array<std::uint64_t, kMaxWordCount> words_;
-};
-
-HWY_INLINE void gather_rows(const std::int32_t* column, Indices slots,
-                            std::int32_t* HWY_RESTRICT rows) {
-  HWY_UNROLL(4)
-  for (std::size_t row = 0; row < slots.size(); ++row) {
-    std::int32_t value = column[slots[row]];
-    asm("" : "+r"(value));  // Prevents assembling vectors, which takes more instructions.
-    rows[row] = value;
-  }
+  return bits;
 }
 
 }  // namespace
 
-void load_updates(const RecordFormat& format, const std::int32_t* words,
-                  const std::int32_t* changes, Word age, Indices slots, const RecordRows& rows) {
-  const std::size_t row_count = slots.size();
-  // Vector loads would wait for scalar stores that have just been made.
-  const DenseSlots dense_slots(slots);
-  for (std::size_t index = 0; index < format.column_count; ++index) {
-    const std::size_t first_word = format.values[index].column->first_word;
-    if (dense_slots.is_usable()) {
-      dense_slots.compress_columns(words + first_word, changes + first_word,
-                                   rows.get_predictions(index), rows.get_residuals(index));
-    } else {
-      gather_rows(words + first_word, slots, rows.get_predictions(index));
-      gather_rows(changes + first_word, slots, rows.get_residuals(index));
+std::size_t select_batch(ConstMaskSpan slots, std::size_t block, RowSelection& selection) {
+  std::uint16_t* end = selection.slots.data();
+  const std::uint16_t* const limit = end + kMaxBatchRowCount;
+  std::size_t group_count = 0;
+  for (; block < slots.size() && std::popcount(slots[block]) <= limit - end; ++block) {
+    const std::uint64_t word = slots[block];
+    if (word == 0) {
+      continue;
+    }
+    end = append_word_bits(word, 64 * block, end);
+    for (std::size_t lane = 0; lane < 64; lane += kLaneCount) {
+      const auto bits = static_cast<std::uint16_t>(word >> lane & make_low_mask(kLaneCount));
+      selection.groups[group_count] = {static_cast<std::uint16_t>(64 * block + lane), bits};
+      group_count += bits != 0 ? 1 : 0;
     }
   }
+  selection.row_count = static_cast<std::size_t>(end - selection.slots.data());
+  selection.group_count = group_count;
+  return block;
+}
+
+void load_updates(const RecordFormat& format, const RowSelection& selection,
+                  const std::int32_t* words, const std::int32_t* changes, Word age,
+                  const RecordRows& rows) {
+  fill_rows(rows.get_ages(), rows.row_count, age);
+  for (std::size_t index = 0; index < format.column_count; ++index) {
+    const ColumnPlan& column = *format.values[index].column;
+    // The window predicts no change for a motion that is not linear.
+    const bool is_linear = column.motion.is_linear;
+    const Word offset =
+        !is_linear && column.role == ColumnRole::kVelocity ? column.motion.acceleration * age : 0;
+    load_column(selection, words + column.first_word, changes + column.first_word, offset,
+                column.value_mask, rows.get_residuals(index), rows.get_predictions(index));
+    if (!is_linear && column.role == ColumnRole::kPosition) {
+      predict_travel(format, index, age, rows);
+    }
+  }
+}
+
+void load_absolutes(const RecordFormat& format, const RowSelection& selection,
+                    const std::int32_t* words, const RecordRows& rows) {
+  fill_rows(rows.get_ages(), rows.row_count, 1);
   for (std::size_t index = 0; index < format.column_count; ++index) {
     const ValueFormat& value = format.values[index];
-    const ColumnPlan& column = *value.column;
-    const Motion motion = column.motion;
-    const Word mask = value.mask;
-    // The window predicts no change for a motion that is not linear.
-    const Word velocity_change = motion.is_linear ? 0 : motion.acceleration * age;
-    if (!motion.is_linear && column.role == ColumnRole::kPosition) {
-      auto* HWY_RESTRICT residuals = reinterpret_cast<Word*>(rows.get_residuals(index));
-      const auto* velocities = reinterpret_cast<Word*>(rows.get_predictions(value.velocity_index));
-      const Word velocity_mask = format.values[value.velocity_index].mask;
-      for (std::size_t row = 0; row < row_count; ++row) {
-        residuals[row] -=
-            motion.compute_travel((velocities[row] - velocity_change) & velocity_mask, age);
-      }
-    }
-    const Word offset = column.role == ColumnRole::kVelocity ? velocity_change : 0;
-    const int unused_bits = std::countl_zero(mask);
-    for (std::size_t row = 0; row < row_count; row += hn::Lanes(UnsignedTag())) {
-      std::int32_t* const residual = rows.get_residuals(index) + row;
-      std::int32_t* const prediction = rows.get_predictions(index) + row;
-      const UnsignedVector differences =
-          extend_lane_signs(load_words(residual) - broadcast(offset), unused_bits);
-      store_words(differences, residual);
-      store_words((load_words(prediction) - differences) & broadcast(mask), prediction);
-    }
+    const std::int32_t* const column = words + value.column->first_word;
+    load_column(selection, column, column, 0, value.mask, rows.get_residuals(index),
+                rows.get_predictions(index));
   }
+}
+
+// The residuals of these sources have no meaning.
+void load_previous_residuals(const RecordFormat& format, const RowSelection& selection,
+                             const std::int32_t* residuals, const RecordRows& rows) {
+  for (std::size_t index = 0; index < format.values.size(); ++index) {
+    const std::size_t source = format.values.size() + index;
+    if (!format.values[index].has_history()) {
+      fill_rows(rows.get_predictions(source), rows.row_count, 0);
+      continue;
+    }
+    const ColumnPlan& column = *format.values[index].column;
+    const std::int32_t* const changes = residuals + column.first_word;
+    load_column(selection, changes, changes,
+                column.motion.is_linear ? 0 : column.motion.acceleration, column.value_mask,
+                rows.get_predictions(source), rows.get_residuals(source));
+  }
+}
+
+bool filter_slots(const TypePlan& type, const RecordFormat& format, const World& world,
+                  const ChangeWindow& window, MaskSpan slots) {
+  bool has_changed = false;
+  bool is_nonlinear = false;
+  for (const ValueFormat& value : std::span(format.values).first(format.column_count)) {
+    has_changed |= window.has_changed(*value.column);
+    is_nonlinear |= !value.column->motion.is_linear;
+  }
+  const ConstMaskSpan candidates = get_blocks(
+      is_nonlinear ? world.get_alive_mask().get_words() : window.get_changes(kPublicChanges),
+      type.range);
+  const ConstMaskSpan replaced = get_blocks(window.get_replaced(window.get_age()), type.range);
+  const std::uint64_t possible_bits = has_changed || is_nonlinear ? ~std::uint64_t{0} : 0;
+  std::uint64_t all_bits = 0;
+  for (std::size_t block = 0; block < slots.size(); ++block) {
+    std::uint64_t bits = slots[block] & candidates[block] & ~replaced[block] & possible_bits;
+    if (bits != 0 && !is_nonlinear) {
+      bits &= find_changed_slots(format, window.get_residuals().data() + 64 * block);
+    }
+    slots[block] = bits;
+    all_bits |= bits;
+  }
+  return all_bits != 0;
 }
 
 }  // namespace tickwire::HWY_NAMESPACE
@@ -124,7 +176,11 @@ HWY_AFTER_NAMESPACE();
 namespace tickwire {
 namespace {
 
+HWY_EXPORT(select_batch);
 HWY_EXPORT(load_updates);
+HWY_EXPORT(load_absolutes);
+HWY_EXPORT(load_previous_residuals);
+HWY_EXPORT(filter_slots);
 
 // Finds the counts by least squares. A count is 0 unless it explains most of the position
 // residuals.
@@ -168,61 +224,38 @@ void estimate_step_counts(const RecordFormat& format, const RecordRows& rows) {
 
 }  // namespace
 
-RecordRows RowBuilder::start_rows(std::size_t row_count, std::size_t age) {
-  const RecordRows rows{words_.data(), kStride, row_count};
-  std::fill_n(rows.get_ages(), row_count, static_cast<std::int32_t>(age));
-  return rows;
+std::size_t RowBuilder::select_slots(ConstMaskSpan slots, std::size_t first_block) {
+  return HWY_DYNAMIC_DISPATCH(select_batch)(slots, first_block, selection_);
 }
 
 RecordRows RowBuilder::build_updates(const RecordFormat& format, const World& world,
-                                     const ChangeWindow& window, Indices slots) {
-  const RecordRows rows = start_rows(slots.size(), window.get_age());
+                                     const ChangeWindow& window) {
+  const RecordRows rows = get_rows();
   HWY_DYNAMIC_DISPATCH(load_updates)
-  (format, world.get_words().data(), window.get_residuals().data(),
-   static_cast<Word>(window.get_age()), slots, rows);
+  (format, selection_, world.get_words().data(), window.get_residuals().data(),
+   static_cast<Word>(window.get_age()), rows);
   if (format.has_step_count) {
     estimate_step_counts(format, rows);
   }
   return rows;
 }
 
-void RowBuilder::add_previous_residuals(const RecordFormat& format, const ChangeWindow& previous,
-                                        Indices slots) {
-  const RecordRows rows{words_.data(), kStride, slots.size()};
-  for (std::size_t index = 0; index < format.values.size(); ++index) {
-    std::int32_t* const output = rows.get_predictions(format.values.size() + index);
-    if (!format.values[index].has_history()) {
-      std::fill_n(output, slots.size(), 0);
-      continue;
-    }
-    const ColumnPlan& column = *format.values[index].column;
-    const Word offset = column.motion.is_linear ? 0 : column.motion.acceleration;
-    std::ranges::transform(slots, output, [&](std::size_t slot) {
-      const auto change = static_cast<Word>(previous.get_residuals()[column.first_word + slot]);
-      return extend_sign(change - offset, column.value_mask);
-    });
-  }
+void RowBuilder::add_previous_residuals(const RecordFormat& format, const ChangeWindow& previous) {
+  HWY_DYNAMIC_DISPATCH(load_previous_residuals)
+  (format, selection_, previous.get_residuals().data(), get_rows());
 }
 
-RecordRows RowBuilder::build_absolutes(const RecordFormat& format, const World& world,
-                                       Indices slots) {
-  const RecordRows rows = start_rows(slots.size(), 1);
-  for (std::size_t index = 0; index < format.column_count; ++index) {
-    const ValueFormat& value = format.values[index];
-    std::fill_n(rows.get_predictions(index), slots.size(), 0);
-    std::ranges::transform(slots, rows.get_residuals(index), [&](std::size_t slot) {
-      return extend_sign(static_cast<Word>(world.get_words()[value.column->first_word + slot]),
-                         value.mask);
-    });
-  }
-  return rows;
+RecordRows RowBuilder::build_absolutes(const RecordFormat& format, const World& world) {
+  HWY_DYNAMIC_DISPATCH(load_absolutes)(format, selection_, world.get_words().data(), get_rows());
+  return get_rows();
 }
 
 RecordRows RowBuilder::build_spawns(const CodecPlan& plan, const TypePlan& type,
                                     const RecordFormat& format, const World& world,
-                                    const ChangeWindow& window, const std::uint16_t* anchor_indices,
-                                    Indices slots) {
-  const RecordRows rows = build_absolutes(format, world, slots);
+                                    const ChangeWindow& window,
+                                    const std::uint16_t* anchor_indices) {
+  const RecordRows rows = build_absolutes(format, world);
+  const Indices slots = get_slots();
   const std::size_t anchor_value = format.column_count;
   for (std::size_t row = 0; row < slots.size(); ++row) {
     const std::size_t object_index = type.range.first_index + slots[row];
@@ -241,23 +274,9 @@ RecordRows RowBuilder::build_spawns(const CodecPlan& plan, const TypePlan& type,
   return rows;
 }
 
-void find_update_candidates(const TypePlan& type, const RecordFormat& format, const World& world,
-                            const ChangeWindow& window, MaskSpan slots) {
-  bool has_changed = false;
-  bool is_nonlinear = false;
-  for (const ValueFormat& value : std::span(format.values).first(format.column_count)) {
-    has_changed = has_changed || window.has_changed(*value.column);
-    is_nonlinear = is_nonlinear || !value.column->motion.is_linear;
-  }
-  if (!has_changed && !is_nonlinear) {
-    std::ranges::fill(slots, 0);
-    return;
-  }
-  const ConstMaskSpan candidates =
-      is_nonlinear ? world.get_alive_mask().get_words() : window.get_changes(kPublicChanges);
-  std::ranges::transform(get_blocks(candidates, type.range),
-                         get_blocks(window.get_replaced(window.get_age()), type.range),
-                         slots.begin(), [](auto bits, auto replaced) { return bits & ~replaced; });
+bool keep_updated_slots(const TypePlan& type, const RecordFormat& format, const World& world,
+                        const ChangeWindow& window, MaskSpan slots) {
+  return HWY_DYNAMIC_DISPATCH(filter_slots)(type, format, world, window, slots);
 }
 
 }  // namespace tickwire

@@ -5,7 +5,6 @@
 #include <hwy/foreach_target.h>
 
 #include "snapshot/kernels/bit_list-inl.h"
-#include "snapshot/kernels/vector_array-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
@@ -28,59 +27,25 @@ void unite_follow_ups(ConstMaskSpan kept, const std::uint64_t* updated, std::uin
       others, kept.data(), updated);
 }
 
-Indices list_slots(ConstMaskSpan slots, std::uint16_t* output) { return list_bits(slots, output); }
-
-// Removes the slots from `mask` whose residuals in the columns of `format` are all zero.
-void remove_unchanged_slots(const RecordFormat& format, const std::int32_t* residuals,
-                            MaskSpan mask) {
+// Removes the slots of the rows without a residual from `mask`. Returns false if there is none.
+bool remove_unchanged_rows(const RecordRows& rows, std::size_t value_count, Indices slots,
+                           std::uint64_t* mask) {
   const UnsignedTag tag;
-  for (std::size_t block = 0; block < mask.size(); ++block) {
-    if (mask[block] == 0) {
-      continue;
-    }
-    auto changes = make_zero_vectors<64 / hn::MaxLanes(tag)>(tag);
-    for (const ValueFormat& value : std::span(format.values).first(format.column_count)) {
-      const std::int32_t* const words = residuals + value.column->first_word + block * 64;
-      for (std::size_t index = 0; index < changes.size(); ++index) {
-        changes[index] =
-            changes[index] | (load_words(words + index * hn::Lanes(tag)) & broadcast(value.mask));
-      }
-    }
-    std::uint64_t bits = 0;
-    for (std::size_t index = 0; index < changes.size(); ++index) {
-      bits |= to_bits(tag, changes[index] != hn::Zero(tag)) << index * hn::Lanes(tag);
-    }
-    mask[block] &= bits;
-  }
-}
-
-// Lists the slots of the rows that have a residual in `output`, and removes the others from `mask`.
-Indices select_changed(const RecordRows& rows, std::size_t value_count, Indices slots,
-                       std::uint64_t* mask, std::uint16_t* output) {
-  const std::size_t row_count = slots.size();
-  const UnsignedTag tag;
-  std::array<std::int32_t, kMaxBatchRowCount> changes;
-  std::size_t unchanged_count = 0;
-  for (std::size_t row = 0; row < row_count; row += hn::Lanes(tag)) {
-    UnsignedVector bits = hn::Zero(tag);
+  std::uint64_t all_bits = 0;
+  for (std::size_t row = 0; row < slots.size(); row += hn::Lanes(tag)) {
+    UnsignedVector changes = hn::Zero(tag);
     for (std::size_t value = 0; value < value_count; ++value) {
-      bits = bits | load_words(rows.get_residuals(value) + row);
+      changes = changes | load_words(rows.get_residuals(value) + row);
     }
-    store_words(bits, &changes[row]);
-    unchanged_count += hn::CountTrue(
-        tag,
-        hn::And(hn::FirstN(tag, std::min(row_count - row, hn::Lanes(tag))), bits == hn::Zero(tag)));
+    const std::uint64_t bits =
+        to_bits(tag, changes == hn::Zero(tag)) &
+        make_low_mask(static_cast<unsigned>(std::min(slots.size() - row, hn::Lanes(tag))));
+    for_each_bit(bits, row, [&](std::size_t index) {
+      mask[slots[index] / 64] ^= std::uint64_t{1} << (slots[index] % 64);
+    });
+    all_bits |= bits;
   }
-  if (unchanged_count == 0) {
-    return slots;
-  }
-  std::uint16_t* end = output;
-  for (std::size_t row = 0; row < row_count; ++row) {
-    mask[slots[row] / 64] ^= std::uint64_t{changes[row] == 0} << (slots[row] % 64);
-    *end = slots[row];
-    end += changes[row] != 0 ? 1 : 0;
-  }
-  return {output, end};
+  return all_bits != 0;
 }
 
 }  // namespace tickwire::HWY_NAMESPACE
@@ -92,9 +57,7 @@ namespace {
 
 HWY_EXPORT(unite_masks);
 HWY_EXPORT(unite_follow_ups);
-HWY_EXPORT(list_slots);
-HWY_EXPORT(remove_unchanged_slots);
-HWY_EXPORT(select_changed);
+HWY_EXPORT(remove_unchanged_rows);
 
 constexpr std::size_t kMinPieceCapacity = 8192;
 
@@ -116,7 +79,7 @@ void SharedRecords::start_tick(const TickHistory& history, const RecordFormats& 
   pieces_.reserve(kMinPieceCapacity);
   pieces_.resize(1);  // Index 0 ends a record.
   grow_to(anchor_indices_, history.get_plan().layout->index_count);
-  std::fill_n(searched_.begin(), history.get_plan().block_count, 0);
+  anchored_age_ = 0;
 }
 
 MaskSpan SharedRecords::use_set(RecordClass record_class, std::size_t age) {
@@ -158,18 +121,31 @@ void SharedRecords::add_chunk(const ChunkPlan& chunk, const ViewLists& lists) {
   } else if (chunk.age != 0) {
     HWY_DYNAMIC_DISPATCH(unite_masks)(chunk.kept, use_set(RecordClass::kChained, chunk.age).data());
   }
+  if (chunk.age > anchored_age_) {
+    find_anchors(chunk.age);
+  }
   const std::array masks{use_set(RecordClass::kAbsolute), use_set(RecordClass::kSpawn)};
   for (const std::size_t index : chunk.additions.select(lists.additions)) {
-    if (const Word age = window_->get_spawn_ages()[index];
-        age < chunk.age && !test_bit(searched_, index)) {
-      set_bit(searched_, index);
-      const ObjectId anchor = anchor_finder_->find_anchor(index, age);
-      const bool is_usable =
-          !anchor.is_null() &&
-          formats_->can_be_anchor(history_->get_plan().get_type_at(anchor.index));
-      anchor_indices_[index] = is_usable ? anchor.index : kNoAnchor;
-    }
     set_bit(masks[is_anchored(chunk, index) ? 1 : 0], index);
+  }
+}
+
+void SharedRecords::find_anchors(std::size_t age) {
+  const ConstMaskSpan alive = history_->get_newest_world().get_alive_mask().get_words();
+  const ConstMaskSpan replaced = window_->get_replaced(age);
+  const ConstMaskSpan searched = window_->get_replaced(std::exchange(anchored_age_, age));
+  for (std::size_t block = 0; block < alive.size(); ++block) {
+    for_each_bit(alive[block] & replaced[block] & ~searched[block], 64 * block,
+                 [&](std::size_t index) {
+                   const ObjectId anchor =
+                       anchor_finder_->find_anchor(index, window_->get_spawn_ages()[index]);
+                   const bool is_usable =
+                       !anchor.is_null() &&
+                       formats_->can_be_anchor(history_->get_plan().get_type_at(anchor.index));
+                   // A new object is not kept, so as its own anchor it has none.
+                   anchor_indices_[index] =
+                       is_usable ? anchor.index : static_cast<std::uint16_t>(index);
+                 });
   }
 }
 
@@ -198,68 +174,53 @@ void SharedRecords::encode_updates(std::size_t age) {
 void SharedRecords::encode_set(RecordClass record_class, std::size_t age) {
   const MaskSpan objects = use_set(record_class, age);
   for (const TypePlan& type : history_->get_plan().types) {
-    const MaskSpan mask = get_blocks(objects, type.range);
-    if (age != 0) {
-      const RecordFormat& format = formats_->get_format(type, record_class);
-      if (format.values.empty()) {
-        std::ranges::fill(mask, 0);
-        continue;
-      }
-      MaskBuffer candidates;
-      find_update_candidates(type, format, history_->get_newest_world(), *window_,
-                             std::span(candidates).first(mask.size()));
-      std::ranges::transform(mask, candidates, mask.begin(), std::bit_and());
-      if (!type.has_nonlinear_motion) {
-        HWY_DYNAMIC_DISPATCH(remove_unchanged_slots)(format, window_->get_residuals().data(), mask);
-      }
-    }
-    if (is_empty(mask)) {
+    const MaskSpan slots = get_blocks(objects, type.range);
+    if (age != 0 && !keep_updated_slots(type, formats_->get_format(type, record_class),
+                                        history_->get_newest_world(), *window_, slots)) {
       continue;
     }
-    const Indices slots = HWY_DYNAMIC_DISPATCH(list_slots)(mask, slots_.data());
-    for (std::size_t first = 0; first < slots.size(); first += kMaxBatchRowCount) {
-      encode_batch(type, record_class, age,
-                   slots.subspan(first, std::min(slots.size() - first, kMaxBatchRowCount)));
+    for (std::size_t block = 0; block < slots.size();) {
+      block = encode_batch(type, record_class, age, slots, block);
     }
   }
 }
 
-void SharedRecords::encode_batch(const TypePlan& type, RecordClass record_class, std::size_t age,
-                                 Indices slots) {
+std::size_t SharedRecords::encode_batch(const TypePlan& type, RecordClass record_class,
+                                        std::size_t age, MaskSpan slots, std::size_t first_block) {
+  const std::size_t end_block = builder_.select_slots(slots, first_block);
+  if (builder_.get_slots().empty()) {
+    return end_block;
+  }
   const World& world = history_->get_newest_world();
   const RecordFormat& format = formats_->get_format(type, record_class);
-  RecordSet& set = sets_[locate_set(record_class, age)];
-  const std::size_t table_index = locate_table(type, record_class, age);
-  prefetch_elements(tables_->get_table(table_index));
   RecordRows rows;
-  std::array<std::uint16_t, kMaxBatchRowCount> changed_slots;
   if (record_class == RecordClass::kAbsolute) {
-    rows = builder_.build_absolutes(format, world, slots);
+    rows = builder_.build_absolutes(format, world);
   } else if (record_class == RecordClass::kSpawn) {
     rows = builder_.build_spawns(history_->get_plan(), type, format, world, *window_,
-                                 anchor_indices_.data(), slots);
+                                 anchor_indices_.data());
   } else {
-    rows = builder_.build_updates(format, world, *window_, slots);
+    rows = builder_.build_updates(format, world, *window_);
     // The window has the residuals of linear motions only.
-    const Indices changed =
-        type.has_nonlinear_motion
-            ? HWY_DYNAMIC_DISPATCH(select_changed)(rows, format.values.size(), slots,
-                                                   &set.objects[type.range.first_index / 64],
-                                                   changed_slots.data())
-            : slots;
-    if (changed.empty()) {
-      return;
-    }
-    if (changed.size() < slots.size()) {
-      slots = changed;
-      rows = builder_.build_updates(format, world, *window_, slots);
+    if (type.has_nonlinear_motion &&
+        HWY_DYNAMIC_DISPATCH(remove_unchanged_rows)(rows, format.values.size(),
+                                                    builder_.get_slots(), slots.data())) {
+      builder_.select_slots(slots.first(end_block), first_block);
+      if (builder_.get_slots().empty()) {
+        return end_block;
+      }
+      rows = builder_.build_updates(format, world, *window_);
     }
     if (record_class == RecordClass::kFollowUp) {
-      builder_.add_previous_residuals(format, previous_tick_, slots);
+      builder_.add_previous_residuals(format, previous_tick_);
     }
   }
-  pack_records(format, tables_->prepare_table(table_index, rows, slots.data()), rows, slots.data(),
-               set.intervals + type.range.first_index, pieces_);
+  const std::uint16_t* const row_slots = builder_.get_slots().data();
+  pack_records(format,
+               tables_->prepare_table(locate_table(type, record_class, age), rows, row_slots), rows,
+               row_slots, sets_[locate_set(record_class, age)].intervals + type.range.first_index,
+               pieces_);
+  return end_block;
 }
 
 }  // namespace tickwire

@@ -36,8 +36,9 @@ class SharedRecords {
 
   // True if the object `index`, which `chunk` adds, has a spawn record for it.
   [[nodiscard]] bool is_anchored(const ChunkPlan& chunk, std::size_t index) const {
-    return window_->get_spawn_ages()[index] < chunk.age && anchor_indices_[index] != kNoAnchor &&
-           test_bit(chunk.kept, anchor_indices_[index]);
+    // An added object is not kept. A branch would be unpredictable.
+    const std::size_t selector = 0 - std::size_t{window_->get_spawn_ages()[index] < chunk.age};
+    return test_bit(chunk.kept, index ^ ((index ^ anchor_indices_[index]) & selector));
   }
   [[nodiscard]] const RecordSet& get_set(RecordClass record_class, std::size_t age = 0) const {
     return sets_[locate_set(record_class, age)];
@@ -47,7 +48,6 @@ class SharedRecords {
 
  private:
   static constexpr std::size_t kSetsPerAge = 3;
-  static constexpr std::uint16_t kNoAnchor = UINT16_MAX;
 
   // Additions have age 0.
   static std::size_t locate_set(RecordClass record_class, std::size_t age) {
@@ -56,7 +56,10 @@ class SharedRecords {
   MaskSpan use_set(RecordClass record_class, std::size_t age = 0);
   void add_chunk(const ChunkPlan& chunk, const ViewLists& lists);
   void encode_set(RecordClass record_class, std::size_t age);
-  void encode_batch(const TypePlan& type, RecordClass record_class, std::size_t age, Indices slots);
+  void find_anchors(std::size_t age);
+  // Returns the block of `slots` at which the next batch starts.
+  std::size_t encode_batch(const TypePlan& type, RecordClass record_class, std::size_t age,
+                           MaskSpan slots, std::size_t first_block);
 
   const TickHistory* history_ = nullptr;
   const RecordFormats* formats_ = nullptr;
@@ -67,9 +70,9 @@ class SharedRecords {
   std::size_t max_age_ = 0;
   std::array<RecordSet, kSetsPerAge*(kMaxBaselineAge + 1)> sets_;
   std::vector<Piece> pieces_;
-  std::vector<std::uint16_t> anchor_indices_;  // By object index, for those of `searched_`.
-  MaskBuffer searched_;
-  IndexBuffer slots_;
+  // By object index, for those that have spawned in the newest `anchored_age_` ticks.
+  std::vector<std::uint16_t> anchor_indices_;
+  std::size_t anchored_age_ = 0;
   ChangeWindow previous_tick_;
   RowBuilder builder_;
 };
