@@ -104,6 +104,10 @@ void add_options(CLI::App& command, const GameDefinition& game, Arguments& argum
                   "Snapshots per 60 ticks, as under load control")
       ->check(CLI::Range(Tick{20}, kBenchTickRate))
       ->needs(cold_match_count);
+  command
+      .add_option("--takeover-interval", arguments.options.takeover_interval,
+                  "Ticks after which a new encoder takes over, as on a promoted standby")
+      ->needs(cold_match_count);
   command.add_flag("--no-avx512", arguments.disables_avx512, "Limit the codec to AVX2");
   command.add_flag("--breakdown", arguments.options.prints_breakdown,
                    "Print the bytes by type and field to standard error");

@@ -47,6 +47,9 @@ struct EncodedMatch {
   void encode_snapshots(const MeasurementOptions& options) {
     requests.clear();
     payloads.clear();
+    if (options.takeover_interval != 0 && world.get_tick() % options.takeover_interval == 0) {
+      encoder = std::make_unique<SnapshotEncoder>(history, encoder->get_division());
+    }
     if (!has_snapshot(world.get_tick(), options)) {
       return;
     }
@@ -60,12 +63,12 @@ struct EncodedMatch {
                           baseline,
                           {options.depth}});
     }
-    encoder.encode(requests, payloads);
+    encoder->encode(requests, payloads);
   }
 
   World world;
   TickHistory history;
-  SnapshotEncoder encoder{history};
+  std::unique_ptr<SnapshotEncoder> encoder = std::make_unique<SnapshotEncoder>(history);
   std::vector<SnapshotRequest> requests;
   Bytes payloads;
 };

@@ -10,7 +10,9 @@ namespace tickwire {
 inline constexpr Tick kBenchTickRate = 60;
 
 struct MeasurementOptions {
-  Tick snapshot_rate = kBenchTickRate;  // Only for the measurement with cold caches.
+  // These two are only for the measurement with cold caches.
+  Tick snapshot_rate = kBenchTickRate;
+  Tick takeover_interval = 0;  // In ticks; 0 for no takeovers.
   std::size_t client_count = 64;
   // The clients are dealt to these ages in turn.
   Tick min_age = 8;

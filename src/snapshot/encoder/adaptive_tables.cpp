@@ -17,7 +17,7 @@ constexpr std::size_t kChunkRowWeight = 64;
 // A sample spans several ticks, because the records of one are correlated.
 constexpr std::size_t kMaxRowsPerBatch = 48;
 constexpr std::size_t kMaxEarlyRowsPerBatch = 160;  // For the rough fit.
-constexpr std::size_t kMaxSampleWordCount = 16 * kMaxSampleRowCount;
+constexpr std::size_t kMaxSampleWordCount = 16384;
 constexpr std::uint32_t kMinTargetRowCount = 32;
 constexpr std::uint32_t kSampleGrowthFactor = 7;
 constexpr std::uint32_t kMinPauseTicks = 128;
@@ -26,6 +26,9 @@ constexpr std::uint32_t kMaxPauseTicks = 4096;
 constexpr double kMinGainShare = 0.01;
 // After a fit that saves more than this share, the game may still be changing.
 constexpr double kLargeGainShare = 0.08;
+// A value is fitted again if its bits per row have changed by more than the sum of these two.
+constexpr double kMaxDriftBits = 0.1;
+constexpr double kMaxDriftShare = 0.03;
 
 std::size_t count_row_words(const RecordFormat& format) {
   return RecordRows::count_arrays(format.source_count) + 1;
@@ -65,7 +68,7 @@ void AdaptiveTables::start_tick(Tick tick) {
       std::min(row_budget_, std::int64_t{0}) +
       kMinFittedRowsPerTick * static_cast<std::int64_t>(std::min(elapsed, kMaxBudgetTickCount)) +
       std::exchange(encoded_row_count_, 0) / kEncodedRowsPerFittedRow;
-  while (row_budget_ > 0 && !queue_.empty()) {
+  while (row_budget_ > 0 && (!draft_.empty() || select_next_table())) {
     fit_next_value();
   }
   // A tick mostly uses the tables of the previous one.
@@ -172,23 +175,43 @@ RecordSample AdaptiveTables::get_sample(std::size_t index) {
       format, {sample, stride, entry.row_count}, sample + (count_row_words(format) - 1) * stride};
 }
 
-void AdaptiveTables::fit_next_value() {
-  if (draft_.empty()) {
-    // A table is urgent if it is much used, and if a small sample has made it.
-    std::iter_swap(queue_.begin(), std::ranges::max_element(queue_, {}, [&](std::size_t index) {
-                     return entries_[index].waiting_row_count * kMaxSampleRowCount /
-                            entries_[index].row_count;
-                   }));
+// A table is urgent if it is much used, and if a small sample has made it. One that the previous
+// tick has not used, such as those of a takeover's standalone chunks, may never be needed again.
+bool AdaptiveTables::select_next_table() {
+  const auto get_urgency = [&](std::size_t index) {
+    const Entry& entry = entries_[index];
+    return entry.is_used ? 1 + entry.waiting_row_count * kMaxSampleRowCount / entry.row_count : 0;
+  };
+  const auto next = std::ranges::max_element(queue_, {}, get_urgency);
+  if (next == queue_.end() || !entries_[*next].is_used) {
+    return false;
   }
+  std::iter_swap(queue_.begin(), next);
+  return true;
+}
+
+void AdaptiveTables::fit_next_value() {
   const std::size_t index = queue_.front();
-  const Entry& entry = entries_[index];
+  Entry& entry = entries_[index];
   const RecordSample sample = get_sample(index);
   const std::size_t value = draft_.size();
   if (value == 0) {
     old_bit_count_ = new_bit_count_ = 0;
   }
-  const ModelFit fit = fit_value(sample, value);
   const double old_bit_count = count_value_bits(sample, value, entry.table[value]);
+  const double old_row_bits = old_bit_count / entry.row_count;
+  entry.row_bits.resize(entry.table.size(), HUGE_VAL);
+  ModelFit fit{entry.table[value], old_bit_count};
+  // A model whose cost has stayed the same is nearly always still the best.
+  if (entry.pause_ticks == kMaxPauseTicks || std::abs(old_row_bits - entry.row_bits[value]) >
+                                                 kMaxDriftBits + kMaxDriftShare * old_row_bits) {
+    fit = fit_value(sample, value);
+    if (entry.row_count == get_max_row_count(sample.format)) {
+      entry.row_bits[value] = fit.bit_count < old_bit_count
+                                  ? count_value_bits(sample, value, fit.model) / entry.row_count
+                                  : old_row_bits;
+    }
+  }
   draft_.push_back(fit.bit_count < old_bit_count ? fit.model : entry.table[value]);
   old_bit_count_ += old_bit_count;
   new_bit_count_ += std::min(fit.bit_count, old_bit_count);

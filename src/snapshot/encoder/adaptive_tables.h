@@ -48,19 +48,22 @@ class AdaptiveTables {
   struct Entry {
     RecordTable table;
     SerializedTable serialized;
-    Tick sampling_tick = 0;  // Rows are sampled from this tick on, until there are enough.
+    std::vector<double> row_bits;  // By value: its cost after the last fit to a whole sample.
+    Tick sampling_tick = 0;        // Rows are sampled from this tick on, until there are enough.
     std::uint32_t pause_ticks = 0;
     std::uint32_t row_count = 0;
     std::uint32_t target_row_count = 0;
     std::size_t waiting_row_count = 0;  // Encoded since it was queued.
     bool is_queued = false;
-    bool is_used = false;  // In this tick.
+    bool is_used = false;                      // In this tick.
     UninitializedBuffer<std::int32_t> sample;  // The arrays of RecordRows, and then the slots.
   };
 
   [[nodiscard]] const RecordFormat& get_format(std::size_t index) const;
   void add_rows(std::size_t index, const RecordRows& rows, const std::uint16_t* slots);
   [[nodiscard]] RecordSample get_sample(std::size_t index);
+  // Moves the table to fit next to the front of the queue. Returns false if there is none.
+  bool select_next_table();
   void fit_next_value();
   void finish_fit(std::size_t index);
   void advance_version(std::size_t index);

@@ -238,23 +238,34 @@ struct Points {
   }
 
   [[nodiscard]] Histogram count_tokens(const Leaf& leaf, std::size_t first, std::size_t end) const {
-    SampleColumn tokens;
+    const hn::CappedTag<std::uint8_t, 64> byte_tag;
+    const hn::Rebind<std::uint8_t, IntTag> narrow_tag;
+    std::array<std::uint8_t, kMaxSampleRowCount + 64> tokens;
     const std::size_t row_count = end - first;
+    IntVector max_tokens = hn::Zero(IntTag());
     for (std::size_t row = 0; row < row_count; row += kLaneCount) {
-      const UnsignedVector values =
-          compute_tokens(broadcast(static_cast<Word>(leaf.slope)),
-                         broadcast(static_cast<Word>(leaf.bias)), first + row);
-      store_words(values, &tokens[row]);
+      const IntVector values = hn::IfThenElse(
+          hn::FirstN(IntTag(), std::min(row_count - row, kLaneCount)),
+          hn::BitCast(IntTag(),
+                      compute_tokens(broadcast(static_cast<Word>(leaf.slope)),
+                                     broadcast(static_cast<Word>(leaf.bias)), first + row)),
+          hn::Zero(IntTag()));
+      max_tokens = hn::Max(max_tokens, values);
+      hn::StoreU(hn::DemoteTo(narrow_tag, values), narrow_tag, &tokens[row]);
     }
+    hn::StoreU(hn::Zero(byte_tag), byte_tag, &tokens[row_count]);
+    // A comparison counts one token in a whole vector, which is quicker than a row at a time.
     Histogram counts{};
-    Histogram odd_counts{};  // Equal tokens in a row would wait for each other's increment.
-    for (std::size_t row = 0; row + 1 < row_count; row += 2) {
-      ++counts[static_cast<Word>(tokens[row])];
-      ++odd_counts[static_cast<Word>(tokens[row + 1])];
-    }
-    counts[static_cast<Word>(tokens[row_count - 1])] += static_cast<std::int32_t>(row_count % 2);
-    for (std::size_t token = 0; token < counts.size(); ++token) {
-      counts[token] += odd_counts[token];
+    counts[0] = static_cast<std::int32_t>(row_count);
+    for (auto token = hn::GetLane(hn::MaxOfLanes(IntTag(), max_tokens)); token > 0; --token) {
+      std::size_t match_count = 0;
+      for (std::size_t row = 0; row < row_count; row += hn::Lanes(byte_tag)) {
+        match_count +=
+            hn::CountTrue(byte_tag, hn::LoadU(byte_tag, &tokens[row]) ==
+                                        hn::Set(byte_tag, static_cast<std::uint8_t>(token)));
+      }
+      counts[static_cast<Word>(token)] = static_cast<std::int32_t>(match_count);
+      counts[0] -= static_cast<std::int32_t>(match_count);
     }
     return counts;
   }
@@ -270,9 +281,10 @@ struct Points {
   }
 
   // Returns the bits of the rows from `first` to `end`, with penalties. Only rows of many objects
-  // get parameters that describe their values.
+  // get parameters that describe their values. With a `root`, which is the leaf of all rows, it
+  // tries fewer parameters.
   double fit_leaf(std::size_t first, std::size_t end, bool has_regressor, bool has_many_objects,
-                  Leaf& result) const {
+                  Leaf& result, const Leaf* root = nullptr) const {
     if (first == end) {
       result = {};
       return kLeafPenaltyBits;
@@ -291,13 +303,15 @@ struct Points {
         result = leaf;
       }
     };
-    try_leaf({}, 0);
-    if (has_regressor) {
+    try_leaf(root != nullptr ? *root : Leaf(), 0);
+    if (has_regressor && root == nullptr) {
       try_leaf({1 << kSlopeShift}, 0);
     }
     if (best_bits > kParameterPenaltyBits && has_many_objects) {
       const LineFitter lines(&regressors[first], &targets[first], end - first);
-      try_leaf(has_regressor ? lines.fit_line(false) : Leaf{0, find_median(first, end)}, 1);
+      if (root == nullptr) {
+        try_leaf(has_regressor ? lines.fit_line(false) : Leaf{0, find_median(first, end)}, 1);
+      }
       try_leaf(lines.fit_line(true), has_regressor ? 2 : 1);
     }
     return best_bits + kLeafPenaltyBits;

@@ -14,6 +14,7 @@ namespace {
 
 constexpr int kMinObjectCount = 16;       // For any parameter that describes their values.
 constexpr std::size_t kMinLeafRows = 24;  // On average.
+constexpr double kMinFeatureGainShare = 0.01;
 
 // A set of objects has a bit for each slot modulo 64, so it may underestimate their number.
 std::uint64_t collect_objects(const std::int32_t* slots, std::size_t count) {
@@ -52,7 +53,7 @@ struct Partition {
     }
   }
 
-  void fit_leaves(const Points& source, const std::int32_t* features, const std::int32_t* slots) {
+  void split_points(const Points& source, const std::int32_t* features, const std::int32_t* slots) {
     ValueModel& model = fit.model;
     const std::size_t row_count = source.count;
     choose_thresholds(features, row_count);
@@ -85,11 +86,15 @@ struct Partition {
     }
     starts[model.threshold_count + 1U] = end;
     points.unused_bits = source.unused_bits;
+  }
+
+  // See Points::fit_leaf for `root`.
+  void fit_leaves(const Leaf* root = nullptr) {
     fit.bit_count = 0;
-    for (std::size_t leaf = 0; leaf <= model.threshold_count; ++leaf) {
+    for (std::size_t leaf = 0; leaf <= fit.model.threshold_count; ++leaf) {
       Leaf result;
-      fit.bit_count += leaf_bits[leaf] = fit_range(leaf, leaf + 1, result);
-      model.set_leaf(leaf, result);
+      fit.bit_count += leaf_bits[leaf] = fit_range(leaf, leaf + 1, result, root);
+      fit.model.set_leaf(leaf, result);
     }
   }
 
@@ -119,12 +124,13 @@ struct Partition {
     return merged;
   }
 
-  double fit_range(std::size_t first_leaf, std::size_t end_leaf, Leaf& result) const {
+  double fit_range(std::size_t first_leaf, std::size_t end_leaf, Leaf& result,
+                   const Leaf* root = nullptr) const {
     const std::uint64_t all_objects = std::reduce(&objects[first_leaf], objects.data() + end_leaf,
                                                   std::uint64_t{0}, std::bit_or());
     return points.fit_leaf(starts[first_leaf], starts[end_leaf],
                            fit.model.regressor.kind != InputKind::kNone,
-                           are_many_objects(all_objects), result);
+                           are_many_objects(all_objects), result, root);
   }
 
   ModelFit fit;
@@ -234,6 +240,7 @@ ModelFit search_model(const RecordSample& sample, std::size_t value_index) {
   points.load(sample, value_index, best.model);
   std::array<Partition, 2> partitions;
   Partition* chosen = nullptr;
+  const Leaf root = best.model.get_leaf(0);
   for (const ModelInput feature : candidates.features) {
     if (!is_useful(feature)) {
       continue;
@@ -241,16 +248,21 @@ ModelFit search_model(const RecordSample& sample, std::size_t value_index) {
     Partition& trial = partitions[chosen == partitions.data() ? 1 : 0];
     SampleColumn features;
     trial.fit.model = {best.model.regressor, feature, best.model.radius};
-    trial.fit_leaves(points, Points::load_sample_inputs(sample, value_index, feature, 0, features),
-                     sample.indices);
-    if (trial.fit.model.threshold_count != 0 &&
-        (chosen == nullptr || trial.fit.bit_count < chosen->fit.bit_count)) {
-      chosen = &trial;
+    trial.split_points(points,
+                       Points::load_sample_inputs(sample, value_index, feature, 0, features),
+                       sample.indices);
+    if (trial.fit.model.threshold_count != 0) {
+      trial.fit_leaves(&root);
+      chosen = chosen == nullptr || trial.fit.bit_count < chosen->fit.bit_count ? &trial : chosen;
     }
   }
-  if (chosen == nullptr) {
+  // Merging leaves saves at most their penalties.
+  if (chosen == nullptr ||
+      chosen->fit.bit_count - kLeafPenaltyBits * chosen->fit.model.threshold_count >
+          (1 - kMinFeatureGainShare) * best.bit_count) {
     return best;
   }
+  chosen->fit_leaves();
   ModelFit split = chosen->merge_leaves();
   split.bit_count += static_cast<double>(split.model.has_raw_sign() ? row_count : 0);
   return split.bit_count < best.bit_count && split.model.threshold_count != 0 ? split : best;

@@ -5,7 +5,7 @@
 
 namespace tickwire {
 
-inline constexpr std::size_t kMaxSampleRowCount = 1024;
+inline constexpr std::size_t kMaxSampleRowCount = 768;
 inline constexpr std::size_t kSamplePadding = 16;
 
 struct RecordSample {

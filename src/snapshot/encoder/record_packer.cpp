@@ -35,8 +35,9 @@ class UnitTable {
       const auto units =
           hn::MulHigh(hn::LoadU(tag, curves[distribution.curve].data()),
                       hn::Set(tag, static_cast<std::uint16_t>(2 * distribution.get_curve_share())));
-      starts_[leaf] = {_mm512_maskz_add_epi16(
-          ~__mmask32{1}, units.raw, (lower_counts + hn::Set(tag, distribution.zero_frequency)).raw)};
+      starts_[leaf] = {
+          _mm512_maskz_add_epi16(~__mmask32{1}, units.raw,
+                                 (lower_counts + hn::Set(tag, distribution.zero_frequency)).raw)};
     }
 #endif
   }
@@ -73,7 +74,7 @@ class UnitTable {
   }
 
   [[nodiscard]] HWY_INLINE UnsignedVector gather_bounds(UnsignedVector distributions,
-                                                   UnsignedVector tokens) const {
+                                                        UnsignedVector tokens) const {
     static_assert(sizeof(Curve) == 1 << 7 && offsetof(Distribution, curve) == 2);
     const UnsignedTag tag;
     const IntTag int_tag;
@@ -366,7 +367,7 @@ void pack_batch(const RecordFormat& format, const RecordTable& table, const Reco
   for (std::size_t position = 0; position < format.values.size(); ++position) {
     const std::size_t index = format.get_coded_value(position);
     packer.append_value(index, get_model(format, table, index),
- position + 1 == format.values.size());
+                        position + 1 == format.values.size());
   }
   packer.finish(slots, records);
 }

@@ -27,7 +27,9 @@ class RowBuilder {
   // Selects the slots of as many blocks of `slots` from `first_block` on as fit one batch. Returns
   // the block after those.
   std::size_t select_slots(ConstMaskSpan slots, std::size_t first_block = 0);
-  [[nodiscard]] Indices get_slots() const { return {selection_.slots.data(), selection_.row_count}; }
+  [[nodiscard]] Indices get_slots() const {
+    return {selection_.slots.data(), selection_.row_count};
+  }
 
   // Against the window's baseline. The objects must have existed since then.
   RecordRows build_updates(const RecordFormat& format, const World& world,
@@ -55,6 +57,6 @@ class RowBuilder {
 // left their prediction in a column of `format`. With a motion that is not linear, it keeps others
 // too. Returns false if none is left.
 bool keep_updated_slots(const TypePlan& type, const RecordFormat& format, const World& world,
-                            const ChangeWindow& window, MaskSpan slots);
+                        const ChangeWindow& window, MaskSpan slots);
 
 }  // namespace tickwire

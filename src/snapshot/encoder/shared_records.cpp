@@ -135,17 +135,16 @@ void SharedRecords::find_anchors(std::size_t age) {
   const ConstMaskSpan replaced = window_->get_replaced(age);
   const ConstMaskSpan searched = window_->get_replaced(std::exchange(anchored_age_, age));
   for (std::size_t block = 0; block < alive.size(); ++block) {
-    for_each_bit(alive[block] & replaced[block] & ~searched[block], 64 * block,
-                 [&](std::size_t index) {
-                   const ObjectId anchor =
-                       anchor_finder_->find_anchor(index, window_->get_spawn_ages()[index]);
-                   const bool is_usable =
-                       !anchor.is_null() &&
-                       formats_->can_be_anchor(history_->get_plan().get_type_at(anchor.index));
-                   // A new object is not kept, so as its own anchor it has none.
-                   anchor_indices_[index] =
-                       is_usable ? anchor.index : static_cast<std::uint16_t>(index);
-                 });
+    for_each_bit(
+        alive[block] & replaced[block] & ~searched[block], 64 * block, [&](std::size_t index) {
+          const ObjectId anchor =
+              anchor_finder_->find_anchor(index, window_->get_spawn_ages()[index]);
+          const bool is_usable =
+              !anchor.is_null() &&
+              formats_->can_be_anchor(history_->get_plan().get_type_at(anchor.index));
+          // A new object is not kept, so as its own anchor it has none.
+          anchor_indices_[index] = is_usable ? anchor.index : static_cast<std::uint16_t>(index);
+        });
   }
 }
 
@@ -216,10 +215,9 @@ std::size_t SharedRecords::encode_batch(const TypePlan& type, RecordClass record
     }
   }
   const std::uint16_t* const row_slots = builder_.get_slots().data();
-  pack_records(format,
-               tables_->prepare_table(locate_table(type, record_class, age), rows, row_slots), rows,
-               row_slots, sets_[locate_set(record_class, age)].intervals + type.range.first_index,
-               pieces_);
+  pack_records(
+      format, tables_->prepare_table(locate_table(type, record_class, age), rows, row_slots), rows,
+      row_slots, sets_[locate_set(record_class, age)].intervals + type.range.first_index, pieces_);
   return end_block;
 }
 

@@ -93,8 +93,7 @@ class LeafParameter {
   template <class Value>
   HWY_INLINE explicit LeafParameter(const ValueModel::LeafArray<Value>& values) {
     static_assert(sizeof values == 32);
-    const auto lanes =
-        hn::LoadU(hn::Full256<Word>(), reinterpret_cast<const Word*>(values.data()));
+    const auto lanes = hn::LoadU(hn::Full256<Word>(), reinterpret_cast<const Word*>(values.data()));
 #if HWY_MAX_BYTES == 32
     values_ = lanes;
 #else
