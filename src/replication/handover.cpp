@@ -11,6 +11,8 @@ namespace {
 // For this long after a promotion or a stall of the game, probes do not count: the snapshots must
 // reach the clients, and their next message the standbys.
 constexpr Duration kProbeGrace = 500ms;
+// A handover for probes is the last one until the clients have stopped probing for this long.
+constexpr Duration kMoveCooldown = 30s;
 // A proposal stops the match until it is decided, so a quorum must have just answered a read.
 constexpr Duration kMaxQuorumAnswerAge = 50ms;
 constexpr Duration kRetryInterval = 500ms;
@@ -33,6 +35,15 @@ bool is_listed_and_usable(const StreamSet& streams, const ReplicationStream& str
 }
 
 }  // namespace
+
+Handover::Handover(ReplicaState& state, StreamSet& streams, const MatchConfig& previous,
+                   TimePoint now)
+    : state_(state), streams_(streams), inherited_tick_(state.log.get_last_tick()) {
+  state_.outcome_monitor.reset_sum();
+  if (state_.probing_percent > kMinorityPercent && state_.config.has_member(previous.primary.id)) {
+    move_cooldown_end_ = now + kMoveCooldown;
+  }
+}
 
 bool Handover::is_active() const {
   const MatchConfig* const proposal = state_.channel.get_proposal();
@@ -103,7 +114,10 @@ OutcomeObservation Handover::observe_outcome(TimePoint now) {
           .has_slow_probes = counts_machine && state_.host.has_slow_probes(),
           .has_local_queue = state_.host.has_local_queue(),
           .receives_clients = receives_clients,
-          .is_behind = state_.rank.is_behind};
+          .reaches_clients = state_.host.get_snapshot_acknowledgement_time() > now - 2 * timeout,
+          .is_behind =
+              state_.rank.is_behind || now < state_.pause_detector.get_grace_end() + kProbeGrace,
+          .has_just_moved = now < move_cooldown_end_};
 }
 
 std::optional<HandoverReason> Handover::poll_fault(TimePoint now) {
@@ -130,6 +144,10 @@ MovePlan Handover::update_plan(TimePoint now) {
   for (const ReplicationStream& stream : streams_) {
     if (is_listed_and_usable(streams_, stream)) {
       observations.at(count++) = observe_standby(stream, now);
+      if (now < move_cooldown_end_ &&
+          stream.get_progress().health.probing_percent > kMajorityPercent) {
+        move_cooldown_end_ = now + kMoveCooldown;
+      }
     }
   }
   const std::span standbys(observations.data(), count);

@@ -11,10 +11,8 @@ namespace tickwire::replication {
 // if it is still leaving or unfit.
 class Handover {
  public:
-  Handover(ReplicaState& state, StreamSet& streams)
-      : state_(state), streams_(streams), inherited_tick_(state.log.get_last_tick()) {
-    state_.outcome_monitor.reset_sum();
-  }
+  // `previous` is the record before this primary's.
+  Handover(ReplicaState& state, StreamSet& streams, const MatchConfig& previous, TimePoint now);
 
   void update(TimePoint now);
   void set_request(const HandoverRequest& request) { request_ = request; }
@@ -49,6 +47,7 @@ class Handover {
   Tick inherited_tick_;  // The last one that this primary did not run itself.
   Stagger leave_stagger_{0ms, 300ms};
   TimePoint probe_grace_end_ = TimePoint::min();
+  TimePoint move_cooldown_end_ = TimePoint::min();  // See OutcomeObservation::has_just_moved.
   Tick timed_tick_ = 0;  // The unreplicated tick whose release is timed, or 0.
   TimePoint timed_tick_time_;
   Duration release_delay_{};  // Of the previous timed tick.

@@ -7,9 +7,6 @@ namespace tickwire::replication {
 namespace {
 
 constexpr Duration kMaxReleaseDelay = 50ms;  // Half of the bound on view lag.
-// A full link drops the end of each burst of snapshots, so it may starve only some clients.
-constexpr int kMinorityPercent = 20;
-constexpr int kMajorityPercent = 50;
 // The handovers of one drain all see the same loads, so a random term up to this size spreads them
 // over standbys of similar load.
 constexpr std::uint64_t kLoadSpreadPermille = 200;
@@ -21,6 +18,8 @@ int get_probing_percent(const StandbyObservation& standby) {
 bool has_slow_probes(const StandbyObservation& standby) { return standby.health.has_slow_probes; }
 
 bool is_behind(const StandbyObservation& standby) { return standby.health.rank.is_behind; }
+
+bool is_degraded(const StandbyObservation& standby) { return standby.health.rank.is_degraded(); }
 
 // A standby that is leaving can lead too: it serves the clients until it has another successor.
 bool can_succeed(const StandbyObservation& standby, HandoverReason reason) {
@@ -66,6 +65,12 @@ Attribution attribute_outcome(const OutcomeObservation& outcome,
     return {has_one_standby && !outcome.is_behind && outcome.release_delay >= outcome.stall_timeout
                 ? Suspect::kStandby
                 : Suspect::kNone};
+  }
+  // The worker's own network works, so the cause is probably at the clients or in a CPU. That
+  // justifies one move, to a machine that is not degraded.
+  if (outcome.reaches_clients && !outcome.has_local_queue && !(has_one_standby && is_late) &&
+      (outcome.has_just_moved || std::ranges::all_of(standbys, is_degraded))) {
+    return {};
   }
   // One slow probe is weak evidence, because the peers may not have measured a common delay yet.
   // With one standby, it cannot even tell the two machines apart.

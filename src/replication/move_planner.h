@@ -11,6 +11,10 @@
 
 namespace tickwire::replication {
 
+// A full link drops the end of each burst of snapshots, so it may starve only some clients.
+inline constexpr int kMinorityPercent = 20;
+inline constexpr int kMajorityPercent = 50;
+
 // A listed standby that is neither gone nor permanently diverged.
 struct StandbyObservation {
   ReplicaId id = 0;
@@ -31,7 +35,9 @@ struct OutcomeObservation {
   bool has_slow_probes = false;
   bool has_local_queue = false;
   bool receives_clients = true;  // Of any match on the worker.
-  bool is_behind = false;        // See StandbyRank.
+  bool reaches_clients = false;  // Some of those acknowledge its snapshots.
+  bool is_behind = false;        // See StandbyRank. Also true after a pause of the worker.
+  bool has_just_moved = false;   // The last primary handed over because its clients were probing.
 };
 
 // Returns the machine that the observations blame for a bad outcome, if the outcome is bad.

@@ -13,7 +13,7 @@ Primary::Primary(ReplicaState& state, StreamSet& streams, const MatchConfig& pre
     : state_(state),
       streams_(streams),
       reconfiguration_(state, streams),
-      handover_(state, streams),
+      handover_(state, streams, previous, now),
       witnesses_(state),
       start_time_(now),
       update_time_(now) {

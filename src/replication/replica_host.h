@@ -137,6 +137,8 @@ class ReplicaHost {
   virtual bool has_slow_probes() { return false; }
   // When the worker last received a valid datagram of a session of any match.
   virtual TimePoint get_client_receive_time() { return TimePoint::max(); }
+  // When a client of any match last acknowledged a new snapshot to the worker.
+  virtual TimePoint get_snapshot_acknowledgement_time() { return TimePoint::min(); }
   virtual Connectivity get_connectivity() { return {}; }
   // True while this worker starts the processes of replacement standbys, which can delay its
   // frames.

@@ -73,6 +73,19 @@ TEST_F(MovePlannerTest, LateWorkersMakeNoPrimaryASuspectThatReceivesClients) {
   EXPECT_EQ(get_attribution(), std::pair(Suspect::kPrimary, true));
 }
 
+TEST_F(MovePlannerTest, WorkerThatReachesClientsMovesAMatchOnceAndOnlyToAHealthyMachine) {
+  standbys[1].health.probing_percent = 60;
+  outcome.reaches_clients = standbys[0].health.rank.is_slow = true;
+  EXPECT_EQ(get_attribution(), std::pair(Suspect::kPrimary, false));
+  standbys[1].health.rank.is_behind = true;
+  EXPECT_EQ(get_attribution(), kNoSuspect);
+  standbys[1].health.rank.is_behind = false;
+  outcome.has_just_moved = true;
+  EXPECT_EQ(get_attribution(), kNoSuspect);
+  outcome.reaches_clients = false;
+  EXPECT_EQ(get_attribution(), std::pair(Suspect::kPrimary, false));
+}
+
 TEST_F(MovePlannerTest, SlowStandbyIsASuspectOnlyIfItIsTheOnlyOne) {
   outcome.release_delay = 60ms;
   standbys[0].health.rank.is_slow = true;

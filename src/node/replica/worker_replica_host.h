@@ -33,6 +33,9 @@ class WorkerReplicaHost : public ReplicaHost {
   TimePoint get_client_receive_time() override {
     return services_.gateway.get_session_receive_time();
   }
+  TimePoint get_snapshot_acknowledgement_time() override {
+    return services_.gateway.get_snapshot_acknowledgement_time();
+  }
   bool has_slow_probes() override { return worker_.peer_delay.is_suspected(); }
   bool has_local_queue() override { return worker_.peer_delay.has_queue(worker_.get_now()); }
   bool is_starting_standbys() override {

@@ -203,6 +203,10 @@ void ClientGateway::handle_datagrams(std::span<const ReceivedDatagram> datagrams
 
 TimePoint ClientGateway::get_session_receive_time() const { return state_->session_receive_time; }
 
+TimePoint ClientGateway::get_snapshot_acknowledgement_time() const {
+  return state_->snapshot_acknowledgement_time;
+}
+
 bool ClientGateway::is_flooded() const { return state_->flood_score > kMaxFloodScore / 2; }
 
 void ClientGateway::set_highly_loaded(bool is_highly_loaded) {

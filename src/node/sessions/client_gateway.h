@@ -64,6 +64,8 @@ class ClientGateway {
   [[nodiscard]] const GatewayStats& get_stats() const;
   // When the last valid datagram of any session was handled, or the distant past.
   [[nodiscard]] TimePoint get_session_receive_time() const;
+  // When a client last acknowledged a new snapshot of any primary, or the distant past.
+  [[nodiscard]] TimePoint get_snapshot_acknowledgement_time() const;
   // True while most of the latest datagrams belong to no session.
   [[nodiscard]] bool is_flooded() const;
 

@@ -54,6 +54,7 @@ struct GatewayState {
   GatewayStats stats;
   int flood_score = 0;  // Rises with each datagram that no session accepts, and falls with others.
   TimePoint session_receive_time = TimePoint::min();
+  TimePoint snapshot_acknowledgement_time = TimePoint::min();
   ScratchBuffers scratch;
 
   // Both are only searched, so their order has no effect.

@@ -102,6 +102,9 @@ void Session::handle_progress(const ClientMessage& message, TimePoint now) {
       ending_->standby_start_time = now + kOtherSenderTimeout;
     }
   }
+  if (message.baseline_tick > policy_.get_baseline() && context_.is_primary()) {
+    context_.gateway.snapshot_acknowledgement_time = now;
+  }
   policy_.set_baseline(message.baseline_tick);
   policy_.set_requested_depth(message.snapshot_depth);
 }
