@@ -1,4 +1,6 @@
 // A busy cluster recovers from a short fault, and a late primary keeps the minimum snapshot rate.
+#include <ranges>
+
 #include "common/entropy.h"
 #include "node/cluster_fixture.h"
 
@@ -128,6 +130,55 @@ TEST_F(BusyClusterTest, AllMatchesLeaveAWorkerAtOnceThatCannotSendToClients) {
   cluster->get_node(0).set_conditions({.blocks_client_output = true});
   cluster->run_for(1500ms);
   EXPECT_THAT(count_views(200ms), Each(Ge(1U)));
+}
+
+TEST_F(BusyClusterTest, MatchWhoseClientsHearNoReplicaMovesOnce) {
+  ASSERT_NO_FATAL_FAILURE(start_matches(3, {}, 6, 4));
+  for (int outage = 0; outage < 4; ++outage) {
+    for (const double downlink_kbit_s : {1.0, 10000.0}) {
+      for (SimulatedClient& player : players | std::views::take(4)) {
+        player.set_link({.rtt_ms = 20, .loss_percent = 0, .downlink_kbit_s = downlink_kbit_s});
+      }
+      cluster->run_for(3s);
+    }
+  }
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 1);
+  EXPECT_THAT(count_views(1s), Each(Ge(20U)));
+}
+
+TEST_F(BusyClusterTest, PauseOfASlowWorkerAndItsStandbysStartsNoHandover) {
+  ASSERT_NO_FATAL_FAILURE(start_matches(3, kFullMatchCosts, 12, 4));
+  cluster->get_node(0).set_conditions({.is_paused = true});
+  ASSERT_TRUE(
+      cluster->run_until([&] { return count_events(NodeEventKind::kTakeoverStarted) > 0; }, 1s));
+  cluster->get_node(0).set_conditions({});
+  cluster->run_for(100ms);
+  ASSERT_TRUE(cluster->get_node(0).get_worker_stats().is_slow);
+  ASSERT_GT(cluster->get_node(0).get_worker_stats().primary_count, 0U);
+  set_conditions_of_all_nodes({.is_paused = true});
+  cluster->run_for(70ms);
+  cluster->get_node(0).set_conditions({});
+  cluster->run_for(130ms);
+  set_conditions_of_all_nodes({});
+  cluster->run_for(1s);
+  EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
+}
+
+TEST_F(BusyClusterTest, SurvivorsUseTheirCpuTimeAndStartTicksOnTime) {
+  ASSERT_NO_FATAL_FAILURE(start_matches(4, kFullMatchCosts, 36, 4));
+  cluster->get_node(0).kill();
+  cluster->run_for(200ms);
+  std::vector<Duration> delays;
+  cluster->set_observer(
+      {.record_tick_start_delay = [&](Duration delay) { delays.push_back(delay); }});
+  cluster->run_for(3s);
+  EXPECT_THAT(count_views(1s), Each(Ge(40U)));
+  for (int index = 1; index < cluster->get_node_count(); ++index) {
+    EXPECT_GT(cluster->get_node(index).get_worker_stats().load, 0.9) << index;
+  }
+  cluster->set_observer({});
+  std::ranges::sort(delays);
+  EXPECT_LT(delays[delays.size() * 99 / 100], 6ms);
 }
 
 TEST_F(BusyClusterTest, PrimaryThatRunsHalfOfItsTicksSendsTheMinimumRate) {

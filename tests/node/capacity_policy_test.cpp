@@ -176,6 +176,16 @@ TEST(CapacityPolicyTest, RateFallsWithoutJumpsAndReachesTheMinimumBeforeAnyRefus
   }
 }
 
+TEST(CapacityPolicyTest, ReserveLowersNoRateUnlessRefusalsAreExpected) {
+  CapacityInput input = make_input(kLightGame, 14.5, 4);
+  EXPECT_EQ(plan_capacity(input).snapshot_rate_limit, kMinSnapshotRate);
+  input.expects_refusals = false;
+  const CapacityPlan plan = plan_capacity(input);
+  EXPECT_EQ(plan.snapshot_rate_limit, 42);  // The highest that fits.
+  EXPECT_TRUE(plan.is_nearly_full);
+  EXPECT_EQ(plan.headroom.new_work, 0);
+}
+
 TEST(CapacityPolicyTest, OneTimeWorkLowersTheRateButRefusesAndMovesNothing) {
   CapacityInput input = make_input(kLightGame, 10);
   input.recent_costs.primary_tick *= 4;

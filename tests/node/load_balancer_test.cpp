@@ -269,6 +269,14 @@ TEST_F(LoadBalancerTest, WorkersThatCannotKeepTheMinimumRateKeepTheirPrimaries) 
 TEST_F(LoadBalancerTest, WorkerAtTheMinimumRateTakesNoPrimaryFromAnOverloadedOne) {
   start_matches({.node_count = 3}, 24, 4);
   add_players({0, 1, 2}, 4);
+  cluster->run_for(2s);
+  // A request for new work makes a full worker lower its rate for its reserve too.
+  for (const MatchSummary& match : matches) {
+    if (match.primary.worker.node == SimulatedNode::make_name(1)) {
+      join_match({.match_id = match.match_id, .player_id = "spectator", .is_spectator = true});
+      break;
+    }
+  }
   cluster->run_for(3s);
   ASSERT_EQ(get_stats(1).snapshot_rate_limit, kMinSnapshotRate);
   ASSERT_LT(get_stats(1).load, 0.8);

@@ -67,14 +67,17 @@ int interpolate_rate(int low_rate, int full_rate, double share) {
 
 void plan_rate(const CapacityInput& input, double committed_load, CapacityPlan& plan) {
   const int full_rate = input.admitted.hosted.get_max_tick_rate();
-  // The ramp's slope is steeper than that of `find_fitting_rate`, so it is the lower of the two
-  // only near kMinSnapshotRate.
+  // Before a refusal, the ramp's slope is steeper than that of `find_fitting_rate`, so it is the
+  // lower of the two only near kMinSnapshotRate. That leaves CPU time unused, so otherwise the ramp
+  // keeps only the slack for a worker that has nearly no snapshot left to drop.
   const UnitCosts& costs = input.steady_costs;
-  const double max_saving = costs.project_load(input.current.hosted, kMaxSnapshotRateLimit) -
-                            costs.project_load(input.current.hosted, kMinSnapshotRate);
-  const double ramp_width = std::max(max_saving / 2, kMinRampWidth);
+  const double min_rate_load = costs.project_load(input.current.hosted, kMinSnapshotRate);
+  const double max_saving =
+      costs.project_load(input.current.hosted, kMaxSnapshotRateLimit) - min_rate_load;
+  const double ramp_width = std::max(input.expects_refusals ? max_saving / 2 : 0, kMinRampWidth);
+  const double ramp_load = input.expects_refusals ? committed_load : min_rate_load + kMinReserve;
   // The ramp is quadratic, so that noise in the costs barely raises the rate of a full worker.
-  const double free_share = std::max(kFullLoad - committed_load, 0.0) / ramp_width;
+  const double free_share = std::max(kFullLoad - ramp_load, 0.0) / ramp_width;
   const double ramp_share = free_share * free_share;
   plan.load_rate_limit =
       std::min({find_fitting_rate(input), interpolate_rate(kMinSnapshotRate, full_rate, ramp_share),
@@ -147,6 +150,7 @@ CapacityPlan plan_capacity(const CapacityInput& input) {
   plan.is_highly_loaded = costs.project_load(input.current.hosted, kMaxSnapshotRateLimit) >
                           (input.was_highly_loaded ? kHighLoadEnd : kHighLoadStart);
   plan.headroom = get_headroom(input, committed_load);
+  plan.is_nearly_full = committed_load > kRampStartLoad;
   plan.admitted_load = costs.project_load(input.admitted.hosted, kMaxSnapshotRateLimit);
   plan.spare_capacity = std::max(kRampStartLoad - plan.admitted_load, 0.0);
   plan_backlog(input, plan);

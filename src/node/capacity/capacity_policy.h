@@ -24,6 +24,8 @@ struct CapacityInput {
   Workload admitted;  // Adds the seats of new matches whose players have not joined yet.
   // The players of a burst of new matches are still joining, which raises even the steady costs.
   bool has_creation_burst = false;
+  // The nearly full worker is being asked for new work, so it may have to refuse some.
+  bool expects_refusals = true;
   // It lowers the snapshot rate, but causes no refusal and no handover.
   double flood_load = 0;
   // For how long ticks have waited, at least, while the worker has had no idle time.
@@ -38,7 +40,7 @@ struct CapacityInput {
 };
 
 // The load at kMinSnapshotRate that each kind of request may add. If the current workload
-// exhausts any of these, the plan's rate is kMinSnapshotRate.
+// exhausts any of these and the input has `expects_refusals`, the plan's rate is kMinSnapshotRate.
 struct Headroom {
   double new_work = 0;     // A match's first primary, or a spectator.
   double new_standby = 0;  // A standby of a match whose primary has been admitted.
@@ -56,7 +58,8 @@ struct CapacityPlan {
   bool is_highly_loaded = false;
   bool coalesces_events = false;
   Headroom headroom;
-  double admitted_load = 0;  // The load at the full rate once all admitted seats are occupied.
+  bool is_nearly_full = false;  // Little `headroom.new_work` is left.
+  double admitted_load = 0;     // The load at the full rate once all admitted seats are occupied.
   // The load that new matches can add at the full rate with no risk of lowering it.
   double spare_capacity = 0;
   std::optional<HandoverReason> handover_reason;  // Set if a primary should move elsewhere.

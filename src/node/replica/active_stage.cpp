@@ -175,7 +175,8 @@ MatchTask ActiveStage::select_next_task(TimePoint timer_deadline) {
   if (pipeline_.is_encode_pending()) {
     // A frame that is due to be repeated must not wait for the encode.
     return {replica_.get_next_deadline() <= now ? Kind::kTimeout : Kind::kEncode,
-            std::min(replica_.get_tick_time(runner_.get_tick()), now), tick_time};
+            std::min(replica_.get_tick_time(runner_.get_tick()), now), tick_time,
+            pipeline_.get_encode_urgency()};
   }
   const TimePoint deadline = std::min(timer_deadline, abort_deadline_);
   const MatchTask timeout{Kind::kTimeout, deadline, deadline};
@@ -236,6 +237,9 @@ std::optional<TaskWork> ActiveStage::run_task(MatchTask::Kind kind) {
       return TaskWork{Activity::kStandbyTick, game_.is_tick_started() ? 0U : 1U, concurrent_time};
     }
     case MatchTask::Kind::kEncode: {
+      if (pipeline_.drop_expired_encode()) {
+        return std::nullopt;
+      }
       const Result<std::size_t> snapshot_count = pipeline_.encode_snapshots();
       abort_on_error(snapshot_count.get_status());
       if (snapshot_count.is_ok() && *snapshot_count > 0) {

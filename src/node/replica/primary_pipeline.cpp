@@ -11,8 +11,12 @@ namespace {
 // A longer stall moves the schedule instead of being caught up.
 constexpr Duration kMaxCatchUp = 2s;
 constexpr Duration kMaxReplicationSilence = 500ms;
-// A primary that is behind its schedule skips snapshots, but not for longer than this.
-constexpr Duration kMaxEncodeInterval = Duration(1s) / kMinSnapshotRate / 2;
+// A primary that lacks CPU time skips snapshots, but keeps this mean interval. The margin lets
+// clients make up for those that their links have skipped.
+constexpr Duration kRequiredEncodeInterval = Duration(1s) / kMinSnapshotRate * 9 / 10;
+// It makes up for the encodes that it has missed in kMaxEncodeDeficit, kMakeUpInterval apart.
+constexpr Duration kMaxEncodeDeficit = 500ms;
+constexpr Duration kMakeUpInterval = Duration(1s) / kMinSnapshotRate / 2;
 
 }  // namespace
 
@@ -37,7 +41,7 @@ bool PrimaryPipeline::update_leadership() {
   const bool is_new_term = std::exchange(term_, replica_.get_term()) != replica_.get_term();
   if (is_new_term) {
     frame_timer_ = {};
-    last_replication_time_ = last_encode_time_ = context_.get_now();
+    last_replication_time_ = last_encode_time_ = required_encode_time_ = context_.get_now();
     runner_.get_sessions().become_primary(term_, replica_.get_start_time(), context_.get_now());
   }
   frame_timer_.finish_round_trips(replica_, context_);
@@ -76,11 +80,10 @@ Status PrimaryPipeline::finish_tick() {
   if (runner_.get_frame_kind_policy().lacks_full_state(frame)) {
     replica_.refuse_full_state(context_.get_now());
   }
-  const bool is_snapshot_required =
-      tick_rate <= kMinSnapshotRate &&
-      tick_start_delay_ < get_tick_offset(kMaxLateSnapshotCount, tick_rate);
-  is_encode_pending_ =
-      !(frame.is_catching_up || context_.has_tick_backlog) || is_snapshot_required || frame.is_last;
+  is_encode_required_ =
+      frame.is_last || (tick_rate <= kMinSnapshotRate &&
+                        tick_start_delay_ < get_tick_offset(kMaxLateSnapshotCount, tick_rate));
+  is_encode_pending_ = !frame.is_catching_up || is_encode_required_;
   is_tick_running_ = true;
   return {};
 }
@@ -106,21 +109,47 @@ void PrimaryPipeline::record_tick_end() {
   // Of the ticks of one slice, only the newest is encoded.
   const bool has_next_tick = context_.is_simulation_slice_open && replica_.can_append_frame() &&
                              get_next_tick_time() <= context_.get_now();
-  is_encode_pending_ |=
-      !has_next_tick && tick_start_time_ - last_encode_time_ >= kMaxEncodeInterval;
+  is_encode_required_ |=
+      !has_next_tick &&
+      tick_start_time_ >= std::max(required_encode_time_, last_encode_time_ + kMakeUpInterval);
+  is_encode_pending_ |= is_encode_required_;
   if (is_encode_pending_) {
     // Round trips start here, and not at the tick's start, so that they exclude the game's step.
     frame_timer_.start_round_trips(replica_, context_.get_now());
   }
 }
 
-Result<std::size_t> PrimaryPipeline::encode_snapshots() {
+// Without a next tick, as in a handover, no later snapshot would replace this one.
+MatchTask::Urgency PrimaryPipeline::get_encode_urgency() const {
+  using enum MatchTask::Urgency;
+  if (is_encode_required_ || !replica_.can_append_frame()) {
+    return kRequired;
+  }
+  return has_dropped_encode_ ? kAfterDrop : kNormal;
+}
+
+bool PrimaryPipeline::drop_expired_encode() {
+  if (get_encode_urgency() == MatchTask::Urgency::kRequired ||
+      context_.get_now() < get_next_tick_time()) {
+    return false;
+  }
   is_encode_pending_ = false;
+  has_dropped_encode_ = true;
+  return true;
+}
+
+Result<std::size_t> PrimaryPipeline::encode_snapshots() {
+  is_encode_pending_ = has_dropped_encode_ = false;
   is_release_pending_ |= released_tick_ >= runner_.get_tick();
   Result<std::size_t> snapshot_count = runner_.get_sessions().encode_snapshots(context_.get_now());
   if (snapshot_count.is_ok()) {
     context_.io.record_work(WorkKind::kSnapshotEncode, *snapshot_count);
-    last_encode_time_ = *snapshot_count > 0 ? tick_start_time_ : last_encode_time_;
+  }
+  if (snapshot_count.is_ok() && *snapshot_count > 0) {
+    last_encode_time_ = tick_start_time_;
+    required_encode_time_ =
+        std::clamp(required_encode_time_, tick_start_time_ - kMaxEncodeDeficit, tick_start_time_) +
+        kRequiredEncodeInterval;
   }
   return snapshot_count;
 }

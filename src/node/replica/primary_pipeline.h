@@ -4,6 +4,7 @@
 #include "node/replica/event_hold.h"
 #include "node/replica/frame_timer.h"
 #include "node/replica/match_runner.h"
+#include "node/replica/match_task.h"
 #include "replication/replica.h"
 
 namespace tickwire {
@@ -31,6 +32,8 @@ class PrimaryPipeline {
   void record_tick_end();
   // Returns the number of snapshots.
   Result<std::size_t> encode_snapshots();
+  // Drops the pending encode and returns true, if it is not required and the next tick is due.
+  bool drop_expired_encode();
   // Works in either role.
   void release_output();
 
@@ -39,6 +42,7 @@ class PrimaryPipeline {
   // True while it leads and its ticks are being replicated.
   [[nodiscard]] bool is_replicating() const;
   [[nodiscard]] bool is_encode_pending() const { return is_encode_pending_; }
+  [[nodiscard]] MatchTask::Urgency get_encode_urgency() const;
   // Returns when `release_output` is due, or kNever.
   TimePoint poll_release_time();
   // Returns the scheduled time of the tick after the last simulated one.
@@ -62,8 +66,11 @@ class PrimaryPipeline {
   TimePoint last_replication_time_;
   TimePoint tick_start_time_;
   Duration tick_start_delay_{};
-  TimePoint last_encode_time_;    // When the last tick with snapshots started.
-  bool is_tick_running_ = false;  // From `finish_tick` until `record_tick_end`.
+  TimePoint last_encode_time_;      // When the last tick with snapshots started.
+  TimePoint required_encode_time_;  // From then, the minimum rate needs another such tick.
+  bool is_encode_required_ = false;
+  bool has_dropped_encode_ = false;  // Since the last one that ran.
+  bool is_tick_running_ = false;     // From `finish_tick` until `record_tick_end`.
   bool is_encode_pending_ = false;
   bool is_release_pending_ = false;
 };

@@ -39,7 +39,6 @@ struct WorkerContext : ServiceContext {
   PeerDelay peer_delay;
   StallMeter stall_meter{options.failure_timeout};
   SeedingBudget seeding_budget;
-  bool has_tick_backlog = false;  // The running tick should skip its snapshots.
   // An upper bound for the time that a datagram has waited to be read.
   Duration last_task_duration{};
   bool is_simulation_slice_open = false;  // The match that has just simulated may continue.

@@ -7,9 +7,11 @@
 namespace tickwire {
 namespace {
 
-// The minimum time from a decrease of the rate to the next increase, in which the costs at the
-// lower rate are measured.
+// The minimum time from a reported decrease of the rate to the next increase, in which the costs at
+// the lower rate are measured.
 constexpr Duration kRaiseDelay = 500ms;
+// A nearly full worker that has been asked for new work expects more for this long.
+constexpr Duration kNewWorkMemory = 30s;
 // The one-time work of a match, for its record, its initial checkpoints and its first code tables,
 // and that of a join, for its token, its handshake and its first snapshots.
 constexpr Duration kCreationCost = 10ms;
@@ -65,7 +67,7 @@ void CapacityController::update() {
   update_demand();
   balancer_.update();
   const StandbyRank rank = get_rank();
-  context_.seeding_budget.set_behind(rank.is_behind);
+  context_.seeding_budget.set_behind(!std::exchange(has_idle_time_, false) || rank.is_behind);
   for (const auto& match : matches_) {
     match->set_rank(rank);
   }
@@ -98,15 +100,9 @@ void CapacityController::update_demand() {
   update_plan();
 }
 
-// The measured costs reflect a slower core only after several updates. Meanwhile the backlog would
-// grow to a whole tick and delay every snapshot, so late ticks skip their snapshots at once.
-void CapacityController::prepare_tick(TimePoint scheduled_time, int tick_rate) {
+void CapacityController::prepare_tick(TimePoint scheduled_time) {
   const TimePoint now = context_.get_now();
-  const Duration period = get_tick_offset(1, tick_rate);
   backlog_meter_.record_tick(now - scheduled_time);
-  const bool is_late = plan_.is_highly_loaded && now - scheduled_time > period / 4;
-  backlog_start_time_ = is_late ? std::min(backlog_start_time_, now) : kNever;
-  context_.has_tick_backlog = backlog_start_time_ <= now - period;
   if (context_.peer_delay.is_congested(now)) {
     update_plan();
   }
@@ -115,6 +111,7 @@ void CapacityController::prepare_tick(TimePoint scheduled_time, int tick_rate) {
 void CapacityController::update_plan() {
   const TimePoint now = context_.get_now();
   input_.has_creation_burst = now < creation_end_time_;
+  input_.expects_refusals = now < refusal_period_end_time_;
   input_.queue_delay = context_.peer_delay.get_queue_delay(now);
   input_.is_congested = context_.peer_delay.is_congested(now);
   input_.is_slow = context_.peer_delay.is_slow();
@@ -122,7 +119,7 @@ void CapacityController::update_plan() {
   input_.max_rate_limit =
       now < earliest_raise_time_ ? plan_.load_rate_limit : kMaxSnapshotRateLimit;
   const CapacityPlan previous = std::exchange(plan_, plan_capacity(input_));
-  if (plan_.load_rate_limit < previous.load_rate_limit || plan_.is_behind) {
+  if (plan_.is_behind) {
     earliest_raise_time_ = now + kRaiseDelay;
   }
   context_.commit_pacer.set_highly_loaded(plan_.is_highly_loaded);
@@ -148,7 +145,9 @@ void CapacityController::report_rate_change() {
                                costs_.get_measured_load(), reported_rate_limit_),
          .snapshot_rate_limit = limit,
          .previous_snapshot_rate_limit = reported_rate_limit_});
-    reported_rate_limit_ = limit;
+    if (limit < std::exchange(reported_rate_limit_, limit)) {
+      earliest_raise_time_ = context_.get_now() + kRaiseDelay;
+    }
   }
 }
 
@@ -227,6 +226,9 @@ bool CapacityController::has_capacity(const ReplicaDescription& replica) const {
 }
 
 bool CapacityController::admit_demand(const Demand& demand, double Headroom::* headroom) {
+  if (headroom == &Headroom::new_work && plan_.is_nearly_full) {
+    refusal_period_end_time_ = context_.get_now() + kNewWorkMemory;
+  }
   if (can_fit(demand, headroom)) {
     return true;
   }

@@ -20,10 +20,15 @@ class CapacityController {
   void update_demand();
   // Call with false while the worker takes no new matches.
   void set_accepting(bool is_accepting);
-  // Call before each tick. Reacts to late ticks and network queues sooner than `update` would.
-  void prepare_tick(TimePoint scheduled_time, int tick_rate);
+  // Call before each tick. Reacts to network queues sooner than `update` would.
+  void prepare_tick(TimePoint scheduled_time);
   // Call when no task is due.
-  void record_idle_time() { backlog_meter_.record_idle_time(); }
+  void record_idle_time() {
+    has_idle_time_ = true;
+    record_spare_time();
+  }
+  // Call before a task that the worker would drop if its ticks were late.
+  void record_spare_time() { backlog_meter_.record_idle_time(); }
 
   // Returns the load that `replica` would add at the full rate.
   [[nodiscard]] double project_load(const ReplicaDescription& replica) const;
@@ -75,11 +80,12 @@ class CapacityController {
   PeerProber prober_;
   LoadBalancer balancer_;
   bool is_accepting_ = true;
+  bool has_idle_time_ = true;          // Since the last update.
   std::deque<Bytes> recent_settings_;  // Of the last primaries that were admitted.
   Demand match_demand_;  // Of the last primary that was admitted, or of a default match.
   TimePoint earliest_raise_time_ = TimePoint::min();
-  TimePoint backlog_start_time_ = kNever;           // Every tick since then has started late.
-  TimePoint creation_end_time_ = TimePoint::min();  // Of the one-time work of all creations.
+  TimePoint refusal_period_end_time_ = TimePoint::min();  // See CapacityInput::expects_refusals.
+  TimePoint creation_end_time_ = TimePoint::min();        // Of the one-time work of all creations.
   int reported_rate_limit_ = kMaxSnapshotRateLimit;
 };
 

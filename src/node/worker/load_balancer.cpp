@@ -227,8 +227,8 @@ void LoadBalancer::send_offer(HandoverReason reason, const Candidate& candidate)
 }
 
 // The receiver must keep the full rate, because moving clients between two lowered rates gains
-// little. With `offer.is_at_min_rate`, it only needs capacity at the minimum rate, but a worker at
-// that rate uses its reserve only to even out the takeovers after a failure.
+// little. With `offer.is_at_min_rate`, it only needs capacity at the minimum rate, but a full
+// worker uses its reserve only to even out the takeovers after a failure.
 bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   const TimePoint now = context_.get_now();
   const HostedMatch* const match = find_replica(matches_, offer.standby_id);
@@ -253,12 +253,11 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   }
   const bool has_failed_over_match = std::ranges::any_of(
       matches_, [](const auto& hosted) { return hosted->get_replica().get_term() > 1; });
-  return offer.is_at_min_rate
-             ? (plan_.load_rate_limit > kMinSnapshotRate || has_failed_over_match) &&
-                   load <= plan_.headroom.replacement_standby
-             : (plan_.load_rate_limit == kMaxSnapshotRateLimit ||
-                offer.max_successor_load > kMaxLoad) &&
-                   plan_.admitted_load + load <= offer.max_successor_load;
+  return offer.is_at_min_rate ? (plan_.headroom.new_work > 0 || has_failed_over_match) &&
+                                    load <= plan_.headroom.replacement_standby
+                              : (plan_.load_rate_limit == kMaxSnapshotRateLimit ||
+                                 offer.max_successor_load > kMaxLoad) &&
+                                    plan_.admitted_load + load <= offer.max_successor_load;
 }
 
 // Uses the higher estimate: a worker without primaries has not measured their cost, and a slower

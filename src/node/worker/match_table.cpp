@@ -357,9 +357,9 @@ bool MatchTable::run_next_task() {
   }
   if (next->get_next_task().kind == MatchTask::Kind::kTick) {
     ++primary_tick_count_;
-    capacity_.prepare_tick(
-        std::min(next->get_next_task().due_time, selector.get_oldest_encode_time()),
-        next->get_spec().tick_rate);
+    capacity_.prepare_tick(next->get_next_task().due_time);
+  } else if (next->get_next_task().is_optional_encode() && !next->get_next_task().is_expired(now)) {
+    capacity_.record_spare_time();
   }
   if (const MatchTask& task = next->get_next_task(); is_simulation(task) && next != slice_.match) {
     slice_ = {next, task.priority_time, now + kSimulationSliceDuration,

@@ -7,7 +7,9 @@ namespace tickwire {
 
 // A simulated tick is normally encoded before any match starts another. On a worker that is behind,
 // overdue tasks run first, so that frames reach the standbys and their disks while the encodes,
-// which take most of the time, wait. `Owner` identifies the replica of a task.
+// which take most of the time, wait. Of those that the minimum snapshot rate does not require, the
+// newest runs first, so a backlog delays or drops a few snapshots instead of delaying all.
+// `Owner` identifies the replica of a task.
 template <class Owner>
 class TaskSelector {
  public:
@@ -18,8 +20,8 @@ class TaskSelector {
     if (task.due_time > now_) {
       return;
     }
-    if (task.kind == MatchTask::Kind::kEncode) {
-      if (task.due_time < encode_.task.due_time) {
+    if (task.kind == MatchTask::Kind::kEncode && !task.is_expired(now_)) {
+      if (encode_.owner == nullptr || is_encoded_before(task, encode_.task)) {
         encode_ = {task, owner};
       }
     } else if (other_.owner == nullptr || task.priority_time < other_.task.priority_time) {
@@ -30,18 +32,25 @@ class TaskSelector {
   // Returns null if no task is due.
   [[nodiscard]] Owner* get_next_owner() const {
     const bool is_other_first =
-        other_.task.priority_time < now_ - max_lateness_ &&
+        other_.task.priority_time <= now_ &&
+        std::min(other_.task.priority_time, encode_.task.due_time) < now_ - max_lateness_ &&
         (encode_.task.priority_time > now_ || other_.task.priority_time == TimePoint::min());
     return encode_.owner == nullptr || is_other_first ? other_.owner : encode_.owner;
   }
-  // Returns the scheduled time of the oldest tick that waits for its encode, or kNever.
-  [[nodiscard]] TimePoint get_oldest_encode_time() const { return encode_.task.due_time; }
 
  private:
   struct Candidate {
     MatchTask task;
     Owner* owner = nullptr;
   };
+
+  static bool is_encoded_before(const MatchTask& left, const MatchTask& right) {
+    if (left.urgency != right.urgency) {
+      return left.urgency > right.urgency;
+    }
+    return left.urgency == MatchTask::Urgency::kRequired ? left.due_time < right.due_time
+                                                         : left.due_time > right.due_time;
+  }
 
   TimePoint now_;
   Duration max_lateness_;
