@@ -13,6 +13,7 @@
 #include "arena/game.h"
 #include "common/histogram.h"
 #include "support/c_api_player.h"
+#include "test_support/fault_commands.h"
 
 namespace tickwire {
 namespace {
@@ -152,6 +153,7 @@ double get_allocated_mib() {
 }
 
 void run_benchmark(Duration match_duration, int client_count, bool shares_workspace) {
+  install_fault_commands();  // SessionCluster's matches allow them.
   const GameDefinition game = arena::make_game_definition();
   test::SessionCluster cluster({.match_id = "match", .build = game.build, .seed = 1}, 1, game);
   cluster.step = Duration(1s) / 144;

@@ -98,7 +98,7 @@ struct ClientStats {
   Duration interpolation_delay{};  // From the earliest arrival of a view to its drawing.
   // Counters.
   std::uint64_t view_count = 0;
-  std::uint64_t undecodable_snapshot_count = 0;  // Usually because their baseline was lost.
+  std::uint64_t undecodable_snapshot_count = 0;  // Loss and reordering cause none.
   std::uint64_t correction_count = 0;            // Views that contradicted a predicted field.
   std::uint64_t submitted_input_count = 0;
   std::uint64_t predicted_input_count = 0;  // Inputs that were predicted when submitted.

@@ -306,3 +306,4 @@
 - [A client whose clock ran 7% fast did not interpolate for its first 10 s](fast-clock-at-join.md)
 - [After a failover, a client rejected valid deltas and needed a full snapshot](evicted-end-of-log.md)
 - [A full snapshot that took over 128 ticks was followed by full snapshots without end](transfer-outlasts-history.md)
+- [Reordering made snapshots undecodable on a lossless link](overtaken-snapshots.md)

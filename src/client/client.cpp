@@ -88,10 +88,12 @@ class Client::Implementation {
     }
     const double arriving_tick =
         connection.estimate_arriving_tick(now).value_or(static_cast<double>(snapshot.tick));
-    const bool is_applied = state->apply_snapshot(snapshot, arriving_tick, now);
+    const StatusCode outcome = state->apply_snapshot(snapshot, arriving_tick, now);
     connection.acknowledge_baseline(state->get_decoder().get_acknowledged_tick(),
                                     state->get_decoder().get_requested_depth());
-    if (is_applied) {
+    if (outcome == StatusCode::kUnavailable) {
+      connection.defer_snapshot(snapshot);
+    } else if (outcome == StatusCode::kOk) {
       report_term(snapshot.term);
       if (recorder && recorder->is_active()) {
         const SnapshotDecoder& decoder = state->get_decoder();

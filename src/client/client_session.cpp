@@ -83,7 +83,7 @@ DatagramFault ClientSession::handle_datagram(const Address& source, ByteSpan dat
   }
   inputs_.acknowledge(*applied_input, now);
   handle_primary_message(message, now);
-  if (delivery.snapshot && message.tick > newest_tick_) {
+  if (delivery.snapshot && message.tick > view_tick_) {
     snapshot = {.tick = message.tick,
                 .is_chained = message.is_chained,
                 .last_applied_input = *applied_input,
@@ -92,10 +92,14 @@ DatagramFault ClientSession::handle_datagram(const Address& source, ByteSpan dat
     if (message.baseline_age != 0) {
       snapshot->baseline_tick = message.tick - message.baseline_age;
     }
-    if (snapshot->baseline_tick > newest_tick_) {
-      early_snapshots_.add_snapshot(*std::exchange(snapshot, std::nullopt));
-    } else {
+    if (message.tick > newest_tick_ && snapshot->baseline_tick <= newest_tick_) {
       record_snapshot(message, now);
+    }
+    if (snapshot->baseline_tick > view_tick_) {
+      early_snapshots_.add_snapshot(*snapshot, *snapshot->baseline_tick);
+      snapshot.reset();
+    } else {
+      previous_view_tick_ = std::exchange(view_tick_, message.tick);
     }
   }
   return DatagramFault::kNone;
@@ -103,11 +107,17 @@ DatagramFault ClientSession::handle_datagram(const Address& source, ByteSpan dat
 
 std::optional<ReceivedSnapshot> ClientSession::poll_held_snapshot() {
   std::optional<ReceivedSnapshot> snapshot =
-      newest_tick_ ? early_snapshots_.find_successor(*newest_tick_) : std::nullopt;
+      view_tick_ ? early_snapshots_.find_successor(*view_tick_) : std::nullopt;
   if (snapshot) {
-    newest_tick_ = snapshot->tick;
+    previous_view_tick_ = std::exchange(view_tick_, snapshot->tick);
+    newest_tick_ = std::max(newest_tick_, view_tick_);
   }
   return snapshot;
+}
+
+void ClientSession::defer_snapshot(const ReceivedSnapshot& snapshot) {
+  view_tick_ = previous_view_tick_;
+  early_snapshots_.add_snapshot(snapshot, view_tick_.value_or(0) + 1);
 }
 
 void ClientSession::handle_standby_message(ReplicaChannel& channel, const ServerMessage& message,

@@ -22,6 +22,7 @@ class ClientSession {
   DatagramFault handle_datagram(const Address& source, ByteSpan datagram, TimePoint now,
                                 std::optional<ReceivedSnapshot>& snapshot);
   std::optional<ReceivedSnapshot> poll_held_snapshot();
+  void defer_snapshot(const ReceivedSnapshot& snapshot);
   void handle_referral(const ConnectReply& referral, TimePoint now);
   void acknowledge_baseline(std::optional<Tick> tick, std::uint8_t snapshot_depth) {
     baseline_tick_ = tick;
@@ -73,7 +74,11 @@ class ClientSession {
   InputSequence sent_input_;     // The newest that has been sent to the primary.
   int inputs_per_datagram_ = 1;  // New ones.
 
+  // Of the newest snapshot that has arrived after its baseline, even if it was deferred.
   std::optional<Tick> newest_tick_;
+  // Of the last two snapshots that were returned and not deferred.
+  std::optional<Tick> view_tick_;
+  std::optional<Tick> previous_view_tick_;
   std::optional<Tick> baseline_tick_;
   std::uint8_t snapshot_depth_ = 0;
   Tick newest_message_tick_ = 0;

@@ -156,6 +156,12 @@ std::optional<ReceivedSnapshot> ClientConnection::poll_held_snapshot() {
   return session ? session->poll_held_snapshot() : std::nullopt;
 }
 
+void ClientConnection::defer_snapshot(const ReceivedSnapshot& snapshot) {
+  if (auto& session = implementation_->session) {
+    session->defer_snapshot(snapshot);
+  }
+}
+
 void ClientConnection::acknowledge_baseline(std::optional<Tick> tick, std::uint8_t snapshot_depth) {
   if (auto& session = implementation_->session) {
     session->acknowledge_baseline(tick, snapshot_depth);

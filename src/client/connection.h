@@ -46,9 +46,12 @@ class ClientConnection {
   // invalid datagram is counted and changes no other state. `now` is best the time of arrival.
   std::optional<ReceivedSnapshot> handle_datagram(const Address& source, ByteSpan datagram,
                                                   TimePoint now);
-  // Returns a buffered snapshot whose baseline is the snapshot that was returned last. Call it
+  // Returns a buffered snapshot that has waited for the snapshot that was returned last. Call it
   // after each snapshot until it returns nullopt.
   std::optional<ReceivedSnapshot> poll_held_snapshot();
+  // Takes back the snapshot that was returned last, because the decoder lacks an earlier one. If
+  // that still arrives, both are returned in order.
+  void defer_snapshot(const ReceivedSnapshot& snapshot);
   // Names the newest tick that the decoder retains as a baseline. Nullopt asks for a full snapshot.
   void acknowledge_baseline(std::optional<Tick> tick, std::uint8_t snapshot_depth = 0);
 

@@ -879,6 +879,15 @@ TEST_F(DirectorTest, WaitForALevelLoadIsAKnownIssueOnlyUntilTheLoadTimeAfterTheS
   }
 }
 
+TEST_F(DirectorTest, UndecodableSnapshotFailsTheRun) {
+  start_run("");
+  run_until(3s);
+  send_notice({.kind = Kind::kUndecodable, .interval = TimeInterval::of_instant(now)});
+
+  EXPECT_THAT(finish_run().failures,
+              testing::ElementsAre(testing::HasSubstr("could not decode a snapshot")));
+}
+
 TEST_F(DirectorTest, RefusalOfAnExternalClusterFailsUnlessAClientMeasuredTheMinimumRate) {
   options.is_cluster_external = true;
   for (const bool has_minimum_rate : {false, true}) {

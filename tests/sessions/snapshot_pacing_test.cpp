@@ -239,6 +239,32 @@ TEST(SnapshotPacingTest, ChainedSnapshotThatArrivesBeforeItsBaselineIsNotLost) {
   EXPECT_EQ(client.undecodable_count, 0);
 }
 
+TEST(SnapshotPacingTest, SnapshotThatOvertakesTheChunksThatItNeedsIsAppliedWhenTheyArrive) {
+  SessionCluster cluster(make_spec(200), 1);
+  SessionClient& client = cluster.join_client("alice", make_clean_link(200));
+  ASSERT_TRUE(cluster.run_until([&] { return client.decoder->get_requested_depth() == 3; }, 60s));
+  cluster.run_for(1s);
+  constexpr std::size_t kDelayedCount = 6;  // One snapshot cannot replace so many.
+  std::vector<Bytes> delayed;
+  const Tick first_tick = client.views.back().tick;
+  client.drops_downlink = [&](const Address& source, ByteSpan datagram) {
+    if (delayed.size() > kDelayedCount || !is_snapshot_start(datagram)) {
+      return false;
+    }
+    delayed.emplace_back(datagram.begin(), datagram.end());
+    if (delayed.size() > kDelayedCount) {
+      std::ranges::rotate(delayed, delayed.end() - 1);
+      for (const Bytes& bytes : delayed) {
+        client.receive_datagram(source, bytes, cluster.now);
+      }
+    }
+    return true;
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return delayed.size() > kDelayedCount; }, 1s));
+  EXPECT_GT(client.deferred_count, 0);
+  EXPECT_EQ(client.views.back().tick, first_tick + delayed.size());
+}
+
 TEST(SnapshotPacingTest, LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsViews) {
   LinkOptions link{
       .loss_percent = 0, .downlink_kbit_s = kVeryLowRate, .queue_ms = 1000, .nat = false};

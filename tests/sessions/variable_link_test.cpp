@@ -54,12 +54,11 @@ TEST(VariableLinkTest, LossWithinAChainCostsNoEventAndLittleTime) {
   const Histogram ages = measure_view_ages(cluster, client, 15s);
   EXPECT_LE(ages.get_percentile(0.75), 450);
   EXPECT_LE(ages.get_max(), 1300);
-  EXPECT_GT(std::exchange(client.undecodable_count, 0), 0);
+  EXPECT_GT(client.deferred_count, 0);
   LinkOptions clean_link = make_clean_link(kRoundTripMs);
   clean_link.nat = false;
   client.link = LinkModel(clean_link, 1, cluster.now);
   cluster.run_for(11s);
-  client.undecodable_count = 0;
   EXPECT_GE(measure_downlink(cluster, client.address, 1s).snapshot_count, 59);
   expect_complete_history(cluster, client);
 }

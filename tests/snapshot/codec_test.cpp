@@ -89,6 +89,26 @@ TEST_F(CodecTest, LostFirstSnapshotIsNeitherABaselineNorAcknowledged) {
   EXPECT_THAT(deliver(std::nullopt), ElementsAre(ViewChange{avatar, ChangeKind::kEntered}));
 }
 
+TEST_F(CodecTest, ChainedSnapshotOnALostBaselineIsLostAndOneOnAnEvictedBaselineIsAnError) {
+  deliver(std::nullopt);
+  encode(0);
+  deliver(0);
+  EXPECT_EQ(decode(encode(1), /*is_chained=*/true), StatusCode::kUnavailable);
+  while (decoder.get_ticks().front() == 0) {
+    deliver(decoder.get_acknowledged_tick());
+  }
+  EXPECT_EQ(decode(encode(0), /*is_chained=*/true), StatusCode::kNotFound);
+}
+
+TEST_F(CodecTest, OlderBaselineOfANewPrimaryIsRetainedWhileItIsInUse) {
+  for (Tick tick = 0; tick < 20; ++tick) {
+    deliver(decoder.get_acknowledged_tick());
+  }
+  for (Tick tick = 0; tick < 100; ++tick) {
+    deliver(5);
+  }
+}
+
 TEST_F(CodecTest, BaselineStaysUsableForExactlyTheHistoryLength) {
   deliver(std::nullopt);
   for (Tick age = 1; age <= kMaxBaselineAge; ++age) {

@@ -90,7 +90,10 @@ struct SessionClient {
     if (status.is_ok()) {
       views.push_back({now, snapshot.tick, snapshot.term, snapshot.baseline_tick.has_value(),
                        snapshot.payload.size()});
-    } else if (status.get_code() != StatusCode::kUnavailable) {
+    } else if (status.get_code() == StatusCode::kUnavailable) {
+      ++deferred_count;
+      connection.defer_snapshot(snapshot);
+    } else {
       ++undecodable_count;
     }
     connection.acknowledge_baseline(decoder->get_acknowledged_tick(),
@@ -137,6 +140,7 @@ struct SessionClient {
   std::vector<Event> events;
   std::vector<TimePoint> event_times;
   std::map<InputSequence, SubmittedInput> inputs;
+  std::size_t deferred_count = 0;  // Snapshots that needed one that was lost or late.
   std::size_t undecodable_count = 0;
 };
 

@@ -67,18 +67,23 @@ ReplicatedState::ReplicatedState(const ClientOptions& options, const SessionInfo
       interpolator_(options.interpolation_coverage,
                     to_seconds(options.max_interpolation_delay) * session.tick_rate) {}
 
-bool ReplicatedState::apply_snapshot(const ReceivedSnapshot& snapshot, double arriving_tick,
-                                     TimePoint now) {
+StatusCode ReplicatedState::apply_snapshot(const ReceivedSnapshot& snapshot, double arriving_tick,
+                                           TimePoint now) {
   if (predictor_ && !decoder_.is_view_frozen()) {
     predictor_->prefetch_for_reconciliation();
   }
   if (const Status status = decoder_.decode(snapshot.tick, snapshot.baseline_tick, snapshot.payload,
                                             snapshot.is_chained);
       !status.is_ok()) {
-    // The decoder keeps an incomplete snapshot, and uses it with the next ones.
-    counters_.undecodable_snapshot_count += status.get_code() == StatusCode::kUnavailable ? 0 : 1;
-    return false;
+    // A new primary starts from the last acknowledgement that it has learned as a standby.
+    const bool is_outdated = status.get_code() == StatusCode::kNotFound &&
+                             snapshot.term != view_term_ &&
+                             snapshot.baseline_tick < decoder_.get_oldest_baseline();
+    counters_.undecodable_snapshot_count +=
+        status.get_code() == StatusCode::kUnavailable || is_outdated ? 0 : 1;
+    return status.get_code();
   }
+  view_term_ = snapshot.term;
   ++counters_.view_count;
   interpolator_.record_view(snapshot.tick, arriving_tick);
   const World& view = *decoder_.get_newest_view();
@@ -90,7 +95,7 @@ bool ReplicatedState::apply_snapshot(const ReceivedSnapshot& snapshot, double ar
   } else if (options_.predict_input && !session_.is_spectator) {
     predictor_.emplace(options_, session_, view, now);
   }
-  return true;
+  return StatusCode::kOk;
 }
 
 void ReplicatedState::report_view(ClientListener& listener) const {

@@ -16,9 +16,9 @@ class ReplicatedState {
   ReplicatedState(const ClientOptions& options, const SessionInfo& session,
                   std::shared_ptr<DecoderWorkspace> workspace);
 
-  // Decodes `snapshot` and reconciles the prediction. Returns false, and changes no view, if it
-  // cannot be decoded.
-  bool apply_snapshot(const ReceivedSnapshot& snapshot, double arriving_tick, TimePoint now);
+  // Decodes `snapshot` and reconciles the prediction. Returns the decoder's status; an error
+  // changes no view.
+  StatusCode apply_snapshot(const ReceivedSnapshot& snapshot, double arriving_tick, TimePoint now);
   // Tells `listener` what the last successful `apply_snapshot` changed.
   void report_view(ClientListener& listener) const;
 
@@ -50,6 +50,7 @@ class ReplicatedState {
   const ClientOptions& options_;
   SessionInfo session_;
   SnapshotDecoder decoder_;
+  Term view_term_ = 0;  // Of the newest view.
   Interpolator interpolator_;
   std::optional<InputPredictor> predictor_;
   std::optional<ViewTime> drawn_time_;

@@ -182,6 +182,9 @@ void BotPlayer::run_frame(TimePoint now) {
     read_sockets();
   }
   deliver_datagrams();
+  if (meter_.get_last_view_time() != now) {
+    check_decoding();
+  }
   // The first views of a match lack most of its players, at whom a bot aims.
   if (needs_view_freeze_ && std::ssize(history_.views) >= context_.scenario.match.tick_rate) {
     client_->freeze_view();
@@ -246,6 +249,7 @@ void BotPlayer::stop(TimePoint now) {
   meter_.finish(now);
   if (client_) {
     check_snapshot_rate();
+    check_decoding();
     const ClientStats stats = client_->get_stats(get_client_time());
     ClientStatistics& statistics = context_.record.by_link[link_section_.name];
     statistics.model_bytes_per_join.record(static_cast<double>(stats.model_byte_count));
@@ -414,6 +418,13 @@ void BotPlayer::check_external_resumption() {
   const TimeInterval outage{std::exchange(external_fault_, std::nullopt)->start_time, now_};
   if (outage.get_duration() > kPrimaryFaultTimeout && monitor_.was_working(outage)) {
     send_notice(PlayerNotice::Kind::kResumeMissed, outage);
+  }
+}
+
+void BotPlayer::check_decoding() {
+  const std::uint64_t count = client_->get_stats(get_client_time()).undecodable_snapshot_count;
+  if (std::exchange(undecodable_count_, count) != count) {
+    send_notice(PlayerNotice::Kind::kUndecodable, TimeInterval::of_instant(now_));
   }
 }
 

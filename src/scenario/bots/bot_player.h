@@ -71,6 +71,7 @@ class BotPlayer final : private ClientListener {
   void deliver_events();
   void check_resumption();
   void check_external_resumption();
+  void check_decoding();
   void check_snapshot_rate();
   void advance_drain();
   void handle_disconnect();
@@ -95,6 +96,7 @@ class BotPlayer final : private ClientListener {
   ClientMeter meter_;
   MinimumRateDetector rate_detector_;
   ClientHistory history_;
+  std::uint64_t undecodable_count_ = 0;  // As last reported.
   bool hashes_views_;
   bool needs_view_freeze_;  // A light bot decodes only its first second of views.
 

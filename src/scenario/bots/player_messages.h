@@ -60,6 +60,7 @@ struct PlayerNotice {
     kPrimaryChanged,  // Only with an external cluster, whose nodes report nothing.
     kResumeMissed,
     kRateMissed,  // The server sent fewer than 20 snapshots per second on a link that carries them.
+    kUndecodable,  // The client has rejected snapshots, which no loss or delay explains.
     kMinimumRate,  // An interval of MinimumRateDetector has started or ended.
     // After each of the following, the client is gone.
     kLeft,

@@ -183,6 +183,8 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
     case Incident::Kind::kNotDrained:
       return was_match_disabled(state, match, interval) ||
              (match.end_request_time != kNever && had_no_quorum(state, match, interval));
+    case Incident::Kind::kUndecodable:
+      return false;
     case Incident::Kind::kUnresolved:
       return state.options.allows_aborts ||
              had_no_quorum(state, match, extend_start(interval, kRecoveryTime)) ||
@@ -196,7 +198,8 @@ std::string_view find_known_issue(const RunState& state, const Incident& inciden
   using enum Incident::Kind;
   const TrackedMatch& match = *incident.match;
   const TimeInterval& interval = incident.interval;
-  if (incident.kind == kOverloadRefusal || incident.kind == kStandbyDiverged) {
+  if (incident.kind == kOverloadRefusal || incident.kind == kStandbyDiverged ||
+      incident.kind == kUndecodable) {
     return {};
   }
   if (const Explanation abort = explain_abort(state, match, interval.end); !abort.is_empty()) {
@@ -243,7 +246,8 @@ std::string_view describe_check(Incident::Kind kind) {
        "requests or joins had no outcome", "clients or matches did not drain",
        "standbys diverged, so the game is not deterministic or its save and load omit state",
        "answers had the phase unresolved, though no faults took all replicas or a majority of the "
-       "voters"});
+       "voters",
+       "times a client could not decode a snapshot"});
   return kDescriptions.at(static_cast<std::size_t>(kind));
 }
 

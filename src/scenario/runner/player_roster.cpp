@@ -102,6 +102,11 @@ void PlayerRoster::handle_notice(const PlayerNotice& notice) {
     }
     return;
   }
+  if (notice.kind == kUndecodable) {
+    state_.incidents.push_back(
+        {Incident::Kind::kUndecodable, client.match, notice.interval, player_id});
+    return;
+  }
   if (notice.kind == kMinimumRate) {
     std::erase_if(client.minimum_rate_intervals,
                   [](const TimeInterval& interval) { return interval.end == kNever; });

@@ -114,6 +114,7 @@ struct Incident {
     kNotDrained,
     kStandbyDiverged,
     kUnresolved,
+    kUndecodable,
   };
 
   Kind kind = Kind::kOverloadRefusal;

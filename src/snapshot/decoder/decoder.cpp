@@ -288,6 +288,10 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
   }
   if (baseline && (state_->views.find_view(*baseline) == nullptr ||
                    *baseline < compute_oldest_baseline(tick))) {
+    if (is_chained && state_->views.was_missed(*baseline)) {
+      return make_error(StatusCode::kUnavailable, "baseline {} of tick {} was lost", *baseline,
+                        tick);
+    }
     return make_error(StatusCode::kNotFound, "baseline {} of tick {} is not retained", *baseline,
                       tick);
   }
@@ -321,6 +325,8 @@ bool SnapshotDecoder::is_view_frozen() const { return state_->frozen_view.has_va
 std::optional<Tick> SnapshotDecoder::get_acknowledged_tick() const {
   return state_->views.get_acknowledged_tick();
 }
+
+Tick SnapshotDecoder::get_oldest_baseline() const { return state_->views.get_oldest_baseline(); }
 
 std::uint8_t SnapshotDecoder::get_requested_depth() const {
   return state_->depth_estimator.get_depth();

@@ -29,7 +29,8 @@ class SnapshotDecoder {
   // Applies an untrusted payload as the newest view, or changes no view and returns:
   //   kFailedPrecondition  `tick` is not newer than the newest view
   //   kNotFound            `baseline` is not retained
-  //   kUnavailable         too many snapshots were lost; the payload helps to decode later ones
+  //   kUnavailable         too many snapshots were lost, in which case the payload helps to decode
+  //                        later ones, or the baseline of a chained snapshot was
   //   kDataLoss            the payload is malformed, or the view does not match its checksum
   // If `is_chained`, later snapshots may still refer to acknowledged views older than `baseline`.
   Status decode(Tick tick, std::optional<Tick> baseline, ByteSpan payload, bool is_chained = false);
@@ -42,6 +43,8 @@ class SnapshotDecoder {
   // The tick to acknowledge to the server; read it after every `decode`, also a failed one. It may
   // be older than the newest view. Nullopt asks for a snapshot without a baseline.
   [[nodiscard]] std::optional<Tick> get_acknowledged_tick() const;
+  // The primary of the newest view uses no older baseline, so older views may have been evicted.
+  [[nodiscard]] Tick get_oldest_baseline() const;
 
   // The Redundancy::depth that suits the losses so far. Send it with the acknowledgement.
   [[nodiscard]] std::uint8_t get_requested_depth() const;

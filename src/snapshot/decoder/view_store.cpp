@@ -4,7 +4,6 @@
 
 #include "common/error.h"
 #include "common/prefetch.h"
-#include "snapshot/format/baseline_rule.h"
 
 namespace tickwire {
 namespace {
@@ -36,13 +35,14 @@ ViewStore::ViewStore(const WorldLayout& layout, std::size_t min_view_count)
 void ViewStore::commit_draft(Tick tick, std::optional<Tick> baseline, const Viewer& viewer,
                              std::span<const Tick> pinned_ticks) {
   oldest_baseline_ =
-      ticks_.empty()
-          ? tick
-          : std::max({oldest_baseline_, baseline.value_or(0), compute_oldest_baseline(tick)});
+      ticks_.empty() ? tick
+                     : std::max(baseline.value_or(oldest_baseline_), compute_oldest_baseline(tick));
   if (should_acknowledge(tick)) {
     acknowledged_tick_ = tick;
   }
   views_[free_indices_.back()].viewer = viewer;
+  committed_ticks_ <<= ticks_.empty() ? 0 : std::min(tick - ticks_.back(), kMaxBaselineAge);
+  committed_ticks_.set(0);
   ticks_.push_back(tick);
   entries_.push_back({free_indices_.back(), acknowledged_tick_ == tick});
   free_indices_.pop_back();
@@ -63,6 +63,14 @@ void ViewStore::prefetch_index() const {
 const StoredView* ViewStore::find_view(Tick tick) const {
   const auto found = std::find(ticks_.rbegin(), ticks_.rend(), tick);
   return found == ticks_.rend() ? nullptr : &views_[entries_[ticks_.rend() - found - 1].view_index];
+}
+
+bool ViewStore::was_missed(Tick tick) const {
+  if (ticks_.empty() || tick > ticks_.back()) {
+    return true;
+  }
+  const Tick age = ticks_.back() - tick;
+  return age < committed_ticks_.size() && !committed_ticks_[age];
 }
 
 bool ViewStore::should_acknowledge(Tick tick) const {

@@ -1,10 +1,12 @@
 // The packed views that a client retains, and which of them it acknowledges.
 #pragma once
 
+#include <bitset>
 #include <optional>
 #include <vector>
 
 #include "snapshot/decoder/packed_view.h"
+#include "snapshot/format/baseline_rule.h"
 
 namespace tickwire {
 
@@ -32,6 +34,8 @@ class ViewStore {
   void prefetch_index() const;
 
   [[nodiscard]] const StoredView* find_view(Tick tick) const;
+  // True if no view of `tick` has been committed. False if it is too old to be a baseline.
+  [[nodiscard]] bool was_missed(Tick tick) const;
   // In ascending order.
   [[nodiscard]] std::span<const Tick> get_ticks() const { return ticks_; }
   [[nodiscard]] std::optional<Tick> get_acknowledged_tick() const { return acknowledged_tick_; }
@@ -55,6 +59,7 @@ class ViewStore {
   std::vector<std::uint8_t> free_indices_{0};  // In `views_`. The last is the draft.
   std::optional<Tick> acknowledged_tick_;
   Tick oldest_baseline_ = 0;
+  std::bitset<kMaxBaselineAge> committed_ticks_;  // Bit N is for tick `ticks_.back() - N`.
 };
 
 }  // namespace tickwire

@@ -3,7 +3,7 @@
 // A snapshot's baseline is at most kMaxBaselineAge ticks older than the snapshot, however long
 // either takes to arrive. Within that age, it is one of these:
 // - A view that the client has acknowledged. Once a snapshot that is not chained has used one, no
-//   later snapshot uses an older one.
+//   later snapshot of that primary uses an older one. A new primary may, until it hears the client.
 // - For a chained snapshot, one of the last few snapshots before it. The client drops the chained
 //   snapshot if it has missed that one.
 #pragma once
