@@ -54,8 +54,8 @@ AdaptiveTables::AdaptiveTables(const CodecPlan& plan, const RecordFormats& forma
 void AdaptiveTables::prefetch_entries() const {
   for (const std::size_t index : used_indices_) {
     prefetch_object(entries_[index]);
-    prefetch_object(get_format(index));
   }
+  formats_.prefetch_formats();
 }
 
 void AdaptiveTables::start_tick(Tick tick) {

@@ -22,9 +22,9 @@ class ChangeWindow {
   // By word index, for the objects that exist throughout the window: the newest value minus its
   // prediction from the baseline. Only linear motions are predicted.
   [[nodiscard]] std::span<const std::int32_t> get_residuals() const { return residuals_; }
-  // False if all residuals of `column` are zero.
-  [[nodiscard]] bool has_changed(const ColumnPlan& column) const {
-    return test_bit(changes_[kChangedColumns], column.number);
+  // Bit N is clear if all residuals of `type.columns[N]` are zero.
+  [[nodiscard]] std::uint64_t get_changed_columns(const TypePlan& type) const {
+    return changes_[kChangedColumns][type.id.index];
   }
   // `section` is one of the object masks of a TickRecord.
   [[nodiscard]] ConstMaskSpan get_changes(LogSection section) const {

@@ -380,6 +380,13 @@ namespace tickwire {
 
 HWY_EXPORT(pack_batch);
 
+void prefetch_curves() {
+  constexpr std::size_t kUsualScaleCount = 24;
+  for (const Curve& curve : std::span(get_curves()).first(kUsualScaleCount * kShapeCount)) {
+    prefetch_bytes(&curve, 1);
+  }
+}
+
 void pack_records(const RecordFormat& format, const RecordTable& table, const RecordRows& rows,
                   const std::uint16_t* slots, Interval* records, std::vector<Piece>& pieces) {
   HWY_DYNAMIC_DISPATCH(pack_batch)(format, table, rows, slots, records, pieces);

@@ -13,6 +13,9 @@ struct Piece {
   std::uint32_t next = 0;  // The index of the record's next piece, or 0 after its last.
 };
 
+// Prefetches the part of the curves that most batches read.
+void prefetch_curves();
+
 // Stores the record of each row in `records[slots[row]]`: its only interval, or else a width of 0
 // and the index of its first piece, which is appended to `pieces`. Requires
 // `rows.row_count <= kMaxBatchRowCount`, and that the arrays can be read in vectors of 16.

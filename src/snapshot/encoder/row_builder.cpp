@@ -1,3 +1,6 @@
+// The instructions of this target list the bits of a mask quickly.
+#define HWY_WANT_AVX3_DL
+
 #include "snapshot/encoder/row_builder.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -146,21 +149,17 @@ void load_previous_residuals(const RecordFormat& format, const RowSelection& sel
 
 bool filter_slots(const TypePlan& type, const RecordFormat& format, const World& world,
                   const ChangeWindow& window, MaskSpan slots) {
-  bool has_changed = false;
-  bool is_nonlinear = false;
-  for (const ValueFormat& value : std::span(format.values).first(format.column_count)) {
-    has_changed |= window.has_changed(*value.column);
-    is_nonlinear |= !value.column->motion.is_linear;
-  }
   const ConstMaskSpan candidates = get_blocks(
-      is_nonlinear ? world.get_alive_mask().get_words() : window.get_changes(kPublicChanges),
+      format.is_linear ? window.get_changes(kPublicChanges) : world.get_alive_mask().get_words(),
       type.range);
   const ConstMaskSpan replaced = get_blocks(window.get_replaced(window.get_age()), type.range);
-  const std::uint64_t possible_bits = has_changed || is_nonlinear ? ~std::uint64_t{0} : 0;
+  const bool may_change =
+      !format.is_linear || (window.get_changed_columns(type) & format.type_columns) != 0;
+  const std::uint64_t possible_bits = may_change ? ~std::uint64_t{0} : 0;
   std::uint64_t all_bits = 0;
   for (std::size_t block = 0; block < slots.size(); ++block) {
     std::uint64_t bits = slots[block] & candidates[block] & ~replaced[block] & possible_bits;
-    if (bits != 0 && !is_nonlinear) {
+    if (bits != 0 && format.is_linear) {
       bits &= find_changed_slots(format, window.get_residuals().data() + 64 * block);
     }
     slots[block] = bits;

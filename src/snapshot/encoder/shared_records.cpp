@@ -80,6 +80,7 @@ void SharedRecords::start_tick(const TickHistory& history, const RecordFormats& 
   pieces_.resize(1);  // Index 0 ends a record.
   grow_to(anchor_indices_, history.get_plan().layout->index_count);
   anchored_age_ = 0;
+  prefetch_curves();
 }
 
 MaskSpan SharedRecords::use_set(RecordClass record_class, std::size_t age) {
@@ -201,7 +202,7 @@ std::size_t SharedRecords::encode_batch(const TypePlan& type, RecordClass record
   } else {
     rows = builder_.build_updates(format, world, *window_);
     // The window has the residuals of linear motions only.
-    if (type.has_nonlinear_motion &&
+    if (!format.is_linear &&
         HWY_DYNAMIC_DISPATCH(remove_unchanged_rows)(rows, format.values.size(),
                                                     builder_.get_slots(), slots.data())) {
       builder_.select_slots(slots.first(end_block), first_block);

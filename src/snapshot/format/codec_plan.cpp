@@ -58,7 +58,6 @@ void plan_motions(const TypeInfo& info, TypePlan& plan) {
           ~position.value_mask == 0) {
         plan.falling_motion = position.motion;
       }
-      plan.has_nonlinear_motion |= !position.motion.is_linear;
     }
   }
   std::ranges::stable_partition(plan.public_columns, [&](std::uint8_t column) {

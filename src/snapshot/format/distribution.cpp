@@ -49,7 +49,7 @@ Curve make_curve(CurveShape shape, unsigned scale) {
 }  // namespace
 
 const CurveTable& get_curves() {
-  static const CurveTable curves = [] {
+  alignas(64) static const CurveTable curves = [] {
     CurveTable result;
     for (unsigned index = 0; index < kCurveCount; ++index) {
       result[index] = make_curve(static_cast<CurveShape>(index % kShapeCount), index / kShapeCount);

@@ -26,6 +26,8 @@ RecordFormat::RecordFormat(const TypePlan& type, RecordClass record_class, Colum
       value.velocity_index = type.columns[column.motion.velocity_column].record_position;
     }
     values.push_back(value);
+    is_linear = is_linear && column.motion.is_linear;
+    type_columns |= std::uint64_t{1} << index;
   }
   column_count = values.size();
   has_step_count = !is_addition && record_class != RecordClass::kDirect && velocity_count != 0;

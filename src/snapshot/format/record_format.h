@@ -15,6 +15,7 @@
 
 #include <algorithm>
 
+#include "common/prefetch.h"
 #include "snapshot/format/codec_plan.h"
 
 namespace tickwire {
@@ -71,6 +72,8 @@ struct RecordFormat {
   bool has_step_count = false;
   bool is_owned = false;
   bool is_addition = false;
+  bool is_linear = true;            // All motions of its columns are.
+  std::uint64_t type_columns = 0;  // Bit N stands for `TypePlan::columns[N]`.
   std::size_t column_count = 0;
   // The values, and for a follow-up as many more, whose predictions are the previous residuals.
   std::size_t source_count = 0;
@@ -92,6 +95,7 @@ class RecordFormats {
                                                RecordClass record_class) const {
     return types_[type.id.index].formats[static_cast<std::size_t>(record_class)];
   }
+  void prefetch_formats() const { prefetch_elements(types_); }
   // True if a client knows the position and the owner of such objects after each chunk.
   [[nodiscard]] bool can_be_anchor(const TypePlan& type) const;
 

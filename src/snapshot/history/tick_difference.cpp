@@ -118,10 +118,9 @@ HWY_INLINE void record_column(const TypePlan& type, const ColumnPlan& column, co
     draft[column.visibility == Visibility::kAll ? kPublicChanges : kPrivateChanges][mask_index] |=
         changed;
     draft[kOwnershipChanges][mask_index] |= column.controls_visibility ? changed : 0;
-    set_bit(draft[kChangedColumns], column.number);
-    if (column.role == ColumnRole::kVelocity) {
-      set_bit(draft[kChangedColumns], type.columns[column.motion.position_column].number);
-    }
+    draft[kChangedColumns][type.id.index] |=
+        std::uint64_t{1} << (&column - type.columns.data()) |
+        std::uint64_t{column.role == ColumnRole::kVelocity} << column.motion.position_column;
   }
 }
 

@@ -16,7 +16,7 @@ enum LogSection : std::uint8_t {
   kPublicChanges,
   kPrivateChanges,
   kOwnershipChanges,
-  kChangedColumns,  // A mask by ColumnPlan::number. A velocity's residual marks its position too.
+  kChangedColumns,  // A word per type. A velocity's residual marks its position too.
   kOldIdentities,   // OldIdentity entries.
   kOldViewers,      // OldViewer entries.
   // The residuals that snapshots are made of: SparseResidual entries, and blocks of three widths.
@@ -39,7 +39,7 @@ static_assert(kDenseResiduals32 == kSparseResiduals + 3 &&
 // The number of words of a section that is a mask, and otherwise 0.
 inline std::size_t get_mask_size(const CodecPlan& plan, std::size_t section) {
   if (section == kChangedColumns) {
-    return plan.column_count / 64 + 1;
+    return plan.types.size();
   }
   return section < kChangedColumns ? plan.block_count : 0;
 }
