@@ -1,49 +1,61 @@
 #include "snapshot/decoder/record_reader.h"
 
-#include <numeric>
-
 #include "world/world_access.h"
 
-namespace tickwire {
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "snapshot/decoder/record_reader.cpp"
+#include <hwy/foreach_target.h>
+
+#include "snapshot/kernels/value_model-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace tickwire::HWY_NAMESPACE {
 namespace {
 
-// Returns how many of the `Count` tokens from `first_token` on end at or before `position`.
-// Compilers vectorize this loop.
-template <std::size_t Count>
-HWY_INLINE unsigned count_lower_tokens(const Curve& curve, Distribution distribution,
-                                       unsigned first_token, Word position) {
-  static constexpr auto kOffsets = [] {
-    std::array<std::int16_t, Count> offsets{};
-    std::iota(offsets.begin(), offsets.end(), std::int16_t{0});
-    return offsets;
-  }();
-  static_assert(kFrequencyBits == 15);
-  const auto doubled_share = static_cast<std::uint16_t>(2 * distribution.get_curve_share());
-  const auto limit =
-      static_cast<std::int16_t>(position - distribution.zero_frequency - first_token);
-  const std::uint16_t* const shares = &curve[first_token + 1];
-  std::uint16_t count = 0;
-  HWY_UNROLL(1)
-  for (std::size_t index = 0; index < Count; ++index) {
-    const auto units = static_cast<std::uint16_t>(Word{shares[index]} * doubled_share >> 16);
-    count += static_cast<std::int16_t>(units + kOffsets[index]) <= limit ? 1 : 0;
+struct TokenFormat {
+  Word first_magnitude;
+  Word raw_bit_count;
+};
+
+constexpr auto kTokenFormats = [] {
+  std::array<TokenFormat, kTokenCount> formats{};
+  for (unsigned token = 0; token < kTokenCount; ++token) {
+    formats[token] = {get_first_magnitude(token), get_raw_bits(token)};
   }
-  return count;
+  return formats;
+}();
+
+// Nearly all errors have a token in the first half.
+constexpr unsigned kHalfCurveSize = (kTokenCount + 1) / 2;
+
+// Stores the starts of half of the tokens, and returns how many of them are at most `position`.
+HWY_INLINE unsigned count_started_tokens(const CurveTable& curves, Distribution distribution,
+                                         unsigned first_token, Word position, Curve& starts) {
+  const hn::CappedTag<std::uint16_t, kHalfCurveSize> tag;
+  const hn::RebindToSigned<decltype(tag)> signed_tag;
+  std::size_t later_count = 0;
+  for (unsigned token = first_token; token < first_token + kHalfCurveSize;
+       token += hn::MaxLanes(tag)) {
+    const auto lanes = compute_token_starts(tag, curves, distribution, token);
+    hn::Store(lanes, tag, &starts[token]);
+    later_count +=
+        hn::CountTrue(signed_tag, hn::BitCast(signed_tag, lanes) >
+                                      hn::Set(signed_tag, static_cast<std::int16_t>(position)));
+  }
+  return kHalfCurveSize - static_cast<unsigned>(later_count);
 }
 
-// Returns the token that has the unit `position`, or kTokenCount if there is none.
-HWY_INLINE unsigned find_token(const CurveTable& curves, Distribution distribution, Word position) {
-  // Nearly all tokens are in this window around the scale of the curve.
-  constexpr unsigned kWindowSize = 16;
-  const unsigned first_token =
-      std::min(std::max(distribution.curve / kShapeCount, 10U) - 10, kTokenCount - kWindowSize);
-  const Curve& curve = curves[distribution.curve];
-  const unsigned count =
-      count_lower_tokens<kWindowSize>(curve, distribution, first_token, position);
-  if (count == kWindowSize || (first_token != 0 && count == 0)) [[unlikely]] {
-    return count_lower_tokens<kTokenCount>(curve, distribution, 0, position);
+HWY_INLINE std::size_t locate_leaf(const ValueModel& model, std::int32_t feature) {
+  const hn::CappedTag<Word, kMaxLeafCount> tag;
+  // For a scalar magnitude, GCC branches on the sign.
+  const auto magnitudes =
+      hn::BitCast(tag, hn::Abs(hn::Set(hn::RebindToSigned<decltype(tag)>(), feature)));
+  std::size_t count = 0;
+  for (std::size_t first = 0; first < kMaxLeafCount; first += hn::Lanes(tag)) {
+    count += hn::CountTrue(
+        tag, magnitudes > hn::LoadU(tag, &model.thresholds[first]));
   }
-  return first_token + count;
+  return count;
 }
 
 // Reads the symbols that the encoder has multiplied out into the intervals of one record.
@@ -59,23 +71,28 @@ class IntervalReader {
       skip_units(0, distribution.zero_frequency);
       return 0;
     }
-    unsigned token = find_token(curves, distribution, peek_unit(kFrequencyBits));
-    if (token >= kTokenCount) [[unlikely]] {
-      reader_.fail();
-      token = 0;
+    const Word position = peek_unit(kFrequencyBits);
+    alignas(64) Curve starts;
+    unsigned token = count_started_tokens(curves, distribution, 0, position, starts) - 1;
+    if (token == kHalfCurveSize - 1) [[unlikely]] {
+      token += count_started_tokens(curves, distribution, kHalfCurveSize, position, starts);
+      if (token == kTokenCount) {
+        reader_.fail();
+        token = 0;
+      }
     }
-    const Word start = distribution.get_token_start(curves, token);
-    skip_units(start, distribution.get_token_end(curves, token) - start);
-    const Word raw_bits = read_bits(get_raw_bits(token));
+    skip_units(starts[token], starts[token + 1] - starts[token]);
+    const auto [first_magnitude, raw_bit_count] = kTokenFormats[token];
+    const Word raw_bits = read_bits(raw_bit_count);
     const Word sign_mask = 0 - raw_bits % 2;
-    return static_cast<std::int32_t>(((get_first_magnitude(token) + raw_bits / 2) ^ sign_mask) -
-                                     sign_mask);
+    return static_cast<std::int32_t>(((first_magnitude + raw_bits / 2) ^ sign_mask) - sign_mask);
   }
 
   HWY_INLINE Word read_bits(unsigned bit_count) {
     start_symbol(bit_count);
     const Word value = peek_unit(bit_count);
-    skip_units(value, 1);
+    interval_ = {interval_.low + unit_ * value, unit_};
+    offset_ %= unit_;
     return value;
   }
 
@@ -98,9 +115,13 @@ class IntervalReader {
     return reader.peek_point();
   }
 
-  [[nodiscard]] Word peek_unit(unsigned bit_count) const {
-    // If the input is malformed, `skip_interval` notices that the point is outside.
-    return static_cast<Word>(std::min(offset_ / unit_, make_low_mask(bit_count)));
+  [[nodiscard]] HWY_INLINE Word peek_unit(unsigned bit_count) const {
+    const std::uint64_t unit = offset_ / unit_;
+    if (unit >> bit_count != 0) [[unlikely]] {
+      reader_.fail();
+      return 0;
+    }
+    return static_cast<Word>(unit);
   }
 
   void skip_units(Word first, Word count) {
@@ -114,6 +135,67 @@ class IntervalReader {
   Interval interval_ = kWholeInterval;
 };
 
+template <bool CountsBits>
+HWY_INLINE void read_row(RangeReader& reader, const CurveTable& curves, const RecordFormat& format,
+                         const RecordTable& table, std::int32_t* words, double* bit_counts) {
+  const RecordRows row{words, 1, 1};
+  IntervalReader intervals(reader);
+  double bit_count = CountsBits ? intervals.count_bits() : 0;
+  const std::size_t value_count = format.values.size();
+  const ValueFormat* const values = format.values.data();
+  std::size_t index = format.get_coded_value(0);
+  for (std::size_t position = 0; position < value_count; ++position) {
+    const ValueModel& model = get_model(format, table, index);
+    std::size_t leaf_index = 0;
+    if (model.threshold_count != 0) {
+      std::int32_t feature = 0;
+      compute_inputs(model.feature, model.radius, format, index, row, &feature);
+      leaf_index = locate_leaf(model, feature);
+    }
+    const Leaf leaf = model.get_leaf(leaf_index);
+    auto target = static_cast<Word>(intervals.read_error(curves, leaf.distribution));
+    if (model.regressor.kind == InputKind::kNone) {
+      target += static_cast<Word>(leaf.bias);
+    } else {
+      std::int32_t regressor = 0;
+      compute_inputs(model.regressor, model.radius, format, index, row, &regressor);
+      const bool is_negative = model.has_raw_sign() ? intervals.read_bits(1) != 0 : regressor < 0;
+      const Word sign_mask = 0 - Word{is_negative};
+      target = ((target + leaf.predict(get_magnitude(regressor))) ^ sign_mask) - sign_mask -
+               (model.has_raw_sign() ? static_cast<Word>(*row.get_predictions(index)) : 0);
+    }
+    *row.get_residuals(index) = extend_sign(target, values[index].mask);
+    if constexpr (CountsBits) {
+      const double start = std::exchange(bit_count, intervals.count_bits());
+      bit_counts[index] = bit_count - start;
+    }
+    index = index + 1 == value_count ? 0 : index + 1;
+  }
+  intervals.finish();
+}
+
+}  // namespace
+
+// Sets the residuals of the row at `words`. Stores the bits of each value in `bit_counts`, unless
+// that is null.
+void read_residuals(RangeReader& reader, const CurveTable& curves, const RecordFormat& format,
+                    const RecordTable& table, std::int32_t* words, double* bit_counts) {
+  if (bit_counts == nullptr) [[likely]] {
+    read_row<false>(reader, curves, format, table, words, nullptr);
+  } else {
+    read_row<true>(reader, curves, format, table, words, bit_counts);
+  }
+}
+
+}  // namespace tickwire::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace tickwire {
+namespace {
+
+HWY_EXPORT(read_residuals);
+
 constexpr RecordKind to_record_kind(RecordClass record_class) {
   if (record_class >= RecordClass::kFollowUp) {
     return RecordKind::kUpdate;
@@ -124,35 +206,17 @@ constexpr RecordKind to_record_kind(RecordClass record_class) {
 }  // namespace
 
 void RecordReader::read_values(const TypePlan& type, RecordClass record_class,
-                               const RecordFormat& format) {
-  const RecordRows row = get_row();
+                                          const RecordFormat& format) {
   const RecordTable& table =
-      tables_[locate_table(type, record_class, static_cast<Word>(*row.get_ages()))];
-  IntervalReader intervals(reader_);
-  double bit_count = usage_ != nullptr ? intervals.count_bits() : 0;
-  for (std::size_t position = 0; position < format.values.size(); ++position) {
-    const std::size_t index = format.get_coded_value(position);
-    const ValueModel& model = get_model(format, table, index);
-    std::int32_t feature = 0;
-    std::int32_t regressor = 0;
-    compute_inputs(model.feature, model.radius, format, index, row, &feature);
-    compute_inputs(model.regressor, model.radius, format, index, row, &regressor);
-    const Leaf leaf = model.select_leaf(feature);
-    const Word target = static_cast<Word>(intervals.read_error(curves_, leaf.distribution)) +
-                        leaf.predict(get_magnitude(regressor));
-    const bool is_negative = model.has_raw_sign() ? intervals.read_bits(1) != 0 : regressor < 0;
-    const Word sign_mask = 0 - Word{is_negative};
-    const Word origin = model.has_raw_sign() ? static_cast<Word>(*row.get_predictions(index)) : 0;
-    const ValueFormat& value = format.values[index];
-    *row.get_residuals(index) = extend_sign((target ^ sign_mask) - sign_mask - origin, value.mask);
-    if (usage_ != nullptr) [[unlikely]] {
-      const double start = std::exchange(bit_count, intervals.count_bits());
-      usage_->add_bits(type, value.column, to_record_kind(record_class),
-                       (bit_count - start) * usage_weight_);
-    }
-  }
-  intervals.finish();
+      tables_[locate_table(type, record_class, static_cast<Word>(*get_row().get_ages()))];
+  std::array<double, kMaxValueCount> bit_counts;
+  HWY_DYNAMIC_DISPATCH(read_residuals)
+  (reader_, curves_, format, table, words_.data(), usage_ != nullptr ? bit_counts.data() : nullptr);
   if (usage_ != nullptr) [[unlikely]] {
+    for (std::size_t index = 0; index < format.values.size(); ++index) {
+      usage_->add_bits(type, format.values[index].column, to_record_kind(record_class),
+                       bit_counts[index] * usage_weight_);
+    }
     usage_->add_record(type, to_record_kind(record_class), usage_weight_);
   }
 }
@@ -220,3 +284,4 @@ void RecordReader::apply_spawn(const CodecPlan& plan, const TypePlan& type, std:
 }
 
 }  // namespace tickwire
+#endif

@@ -23,21 +23,12 @@ class UnitTable {
       : curves_(curves), distributions_(model.distributions) {
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
     const hn::Full512<std::uint16_t> tag;
-    const auto lower_counts = hn::Iota(tag, UINT16_MAX);
     has_many_leaves_ = model.threshold_count >= kMaxLeafCount / 2;
 #pragma GCC unroll 8
     for (std::size_t leaf = 0; leaf < kMaxLeafCount; ++leaf) {
-      if (leaf >= kMaxLeafCount / 2 && !has_many_leaves_) {
-        starts_[leaf] = hn::Zero(tag);
-        continue;
-      }
-      const Distribution distribution = model.distributions[leaf];
-      const auto units =
-          hn::MulHigh(hn::LoadU(tag, curves[distribution.curve].data()),
-                      hn::Set(tag, static_cast<std::uint16_t>(2 * distribution.get_curve_share())));
-      starts_[leaf] = {
-          _mm512_maskz_add_epi16(~__mmask32{1}, units.raw,
-                                 (lower_counts + hn::Set(tag, distribution.zero_frequency)).raw)};
+      starts_[leaf] = leaf < kMaxLeafCount / 2 || has_many_leaves_
+                          ? compute_token_starts(tag, curves, model.distributions[leaf], 0)
+                          : hn::Zero(tag);
     }
 #endif
   }

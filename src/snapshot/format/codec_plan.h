@@ -13,8 +13,8 @@ using Word = std::uint32_t;
 
 // Interprets the bits of `value` under `value_mask` as a signed number.
 inline std::int32_t extend_sign(Word value, Word value_mask) {
-  const int unused_bits = std::countl_zero(value_mask);
-  return static_cast<std::int32_t>(value << unused_bits) >> unused_bits;
+  const Word sign_bit = value_mask / 2 + 1;
+  return static_cast<std::int32_t>(((value & value_mask) ^ sign_bit) - sign_bit);
 }
 
 // A position column, and the velocity column that it integrates. Both are public.

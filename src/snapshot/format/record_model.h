@@ -66,6 +66,7 @@ struct Leaf {
   Distribution distribution;
 };
 
+// The index of a leaf is the number of thresholds below the magnitude of the feature.
 // The leaves are stored by parameter, so that a vector of rows can look them up at once.
 struct ValueModel {
   template <class Value>
@@ -85,13 +86,6 @@ struct ValueModel {
     slopes[index] = leaf.slope;
     biases[index] = leaf.bias;
     distributions[index] = leaf.distribution;
-  }
-  [[nodiscard]] Leaf select_leaf(std::int32_t feature_value) const {
-    Word index = 0;
-    for (const Word threshold : thresholds) {
-      index += get_magnitude(feature_value) > threshold ? 1 : 0;
-    }
-    return get_leaf(index);
   }
 
   ModelInput regressor;

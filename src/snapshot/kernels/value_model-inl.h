@@ -84,6 +84,20 @@ HWY_INLINE TokenLanes split_magnitudes(UnsignedVector magnitudes) {
           offset_bits};
 }
 
+// Returns Distribution::get_token_start of the tokens from `first_token` on, as 16-bit lanes.
+template <class Tag>
+HWY_INLINE hn::Vec<Tag> compute_token_starts(Tag tag, const CurveTable& curves,
+                                             Distribution distribution, unsigned first_token) {
+  static_assert(kFrequencyBits == 15);
+  const auto tokens = hn::Iota(tag, static_cast<std::uint16_t>(first_token));
+  const auto units =
+      hn::MulHigh(hn::LoadU(tag, &curves[distribution.curve][first_token]),
+                  hn::Set(tag, static_cast<std::uint16_t>(2 * distribution.get_curve_share())));
+  return hn::IfThenZeroElse(
+      tokens == hn::Zero(tag),
+      units + (tokens - hn::Set(tag, 1) + hn::Set(tag, distribution.zero_frequency)));
+}
+
 // One parameter of each leaf of a model, which must outlive it.
 class LeafParameter {
  public:
@@ -123,7 +137,7 @@ class LeafParameter {
 #endif
 };
 
-// The vector form of ValueModel::select_leaf. The model must outlive it.
+// Finds the leaves of a vector of rows. The model must outlive it.
 class LeafTable {
  public:
   HWY_INLINE explicit LeafTable(const ValueModel& model)
