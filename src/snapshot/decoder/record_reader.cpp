@@ -52,8 +52,7 @@ HWY_INLINE std::size_t locate_leaf(const ValueModel& model, std::int32_t feature
       hn::BitCast(tag, hn::Abs(hn::Set(hn::RebindToSigned<decltype(tag)>(), feature)));
   std::size_t count = 0;
   for (std::size_t first = 0; first < kMaxLeafCount; first += hn::Lanes(tag)) {
-    count += hn::CountTrue(
-        tag, magnitudes > hn::LoadU(tag, &model.thresholds[first]));
+    count += hn::CountTrue(tag, magnitudes > hn::LoadU(tag, &model.thresholds[first]));
   }
   return count;
 }
@@ -206,7 +205,7 @@ constexpr RecordKind to_record_kind(RecordClass record_class) {
 }  // namespace
 
 void RecordReader::read_values(const TypePlan& type, RecordClass record_class,
-                                          const RecordFormat& format) {
+                               const RecordFormat& format) {
   const RecordTable& table =
       tables_[locate_table(type, record_class, static_cast<Word>(*get_row().get_ages()))];
   std::array<double, kMaxValueCount> bit_counts;

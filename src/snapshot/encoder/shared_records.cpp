@@ -15,16 +15,33 @@ void unite_masks(ConstMaskSpan source, std::uint64_t* target) {
       source.data());
 }
 
+// Adds the objects of `set` that are in `selector` to `selected`, and the others to `others`.
+HWY_INLINE void unite_parts(MaskVector set, const std::uint64_t* selector, std::uint64_t* selected,
+                            std::uint64_t* others) {
+  const MaskTag tag;
+  const MaskVector bits = hn::LoadU(tag, selector);
+  hn::StoreU(hn::LoadU(tag, selected) | (set & bits), tag, selected);
+  hn::StoreU(hn::LoadU(tag, others) | hn::AndNot(bits, set), tag, others);
+}
+
 void unite_follow_ups(ConstMaskSpan kept, const std::uint64_t* updated, std::uint64_t* follow_ups,
                       std::uint64_t* others) {
-  combine_masks(
-      kept.size(), follow_ups,
-      [](MaskVector a, MaskVector b, MaskVector c) HWY_ATTR { return a | (b & c); }, follow_ups,
-      kept.data(), updated);
-  combine_masks(
-      kept.size(), others,
-      [](MaskVector a, MaskVector b, MaskVector c) HWY_ATTR { return a | hn::AndNot(c, b); },
-      others, kept.data(), updated);
+  for (std::size_t block = 0; block < kept.size(); block += hn::Lanes(MaskTag())) {
+    unite_parts(hn::LoadU(MaskTag(), &kept[block]), updated + block, follow_ups + block,
+                others + block);
+  }
+}
+
+void unite_additions(ConstMaskSpan visible, const std::uint64_t* kept,
+                     const std::uint64_t* replaced, std::uint64_t* spawns, std::uint64_t* entries,
+                     std::uint64_t* all_kept) {
+  const MaskTag tag;
+  for (std::size_t block = 0; block < visible.size(); block += hn::Lanes(tag)) {
+    const MaskVector kept_bits = hn::LoadU(tag, kept + block);
+    hn::StoreU(hn::LoadU(tag, all_kept + block) | kept_bits, tag, all_kept + block);
+    unite_parts(hn::AndNot(kept_bits, hn::LoadU(tag, &visible[block])), replaced + block,
+                spawns + block, entries + block);
+  }
 }
 
 // Removes the slots of the rows without a residual from `mask`. Returns false if there is none.
@@ -57,6 +74,7 @@ namespace {
 
 HWY_EXPORT(unite_masks);
 HWY_EXPORT(unite_follow_ups);
+HWY_EXPORT(unite_additions);
 HWY_EXPORT(remove_unchanged_rows);
 
 constexpr std::size_t kMinPieceCapacity = 8192;
@@ -79,7 +97,7 @@ void SharedRecords::start_tick(const TickHistory& history, const RecordFormats& 
   pieces_.reserve(kMinPieceCapacity);
   pieces_.resize(1);  // Index 0 ends a record.
   grow_to(anchor_indices_, history.get_plan().layout->index_count);
-  anchored_age_ = 0;
+  std::fill_n(kept_objects_.begin(), history.get_plan().block_count, 0);
   prefetch_curves();
 }
 
@@ -101,10 +119,10 @@ MaskSpan SharedRecords::use_set(RecordClass record_class, std::size_t age) {
 
 void SharedRecords::add_view(const ClientView& view, const ViewLists& lists) {
   if (view.stream_chunk.age != 0) {
-    add_chunk(view.stream_chunk, lists);
+    add_chunk(view.stream_chunk, view.visible);
   }
   if (view.is_standalone) {
-    add_chunk(view.standalone_chunk, lists);
+    add_chunk(view.standalone_chunk, view.visible);
   }
   if (view.age != 0) {
     HWY_DYNAMIC_DISPATCH(unite_masks)(view.kept, use_set(RecordClass::kDirect, view.age).data());
@@ -114,7 +132,7 @@ void SharedRecords::add_view(const ClientView& view, const ViewLists& lists) {
   }
 }
 
-void SharedRecords::add_chunk(const ChunkPlan& chunk, const ViewLists& lists) {
+void SharedRecords::add_chunk(const ChunkPlan& chunk, ConstMaskSpan visible) {
   if (!chunk.updated.empty()) {
     HWY_DYNAMIC_DISPATCH(unite_follow_ups)(chunk.kept, chunk.updated.data(),
                                            use_set(RecordClass::kFollowUp, 1).data(),
@@ -122,34 +140,33 @@ void SharedRecords::add_chunk(const ChunkPlan& chunk, const ViewLists& lists) {
   } else if (chunk.age != 0) {
     HWY_DYNAMIC_DISPATCH(unite_masks)(chunk.kept, use_set(RecordClass::kChained, chunk.age).data());
   }
-  if (chunk.age > anchored_age_) {
-    find_anchors(chunk.age);
-  }
-  const std::array masks{use_set(RecordClass::kAbsolute), use_set(RecordClass::kSpawn)};
-  for (const std::size_t index : chunk.additions.select(lists.additions)) {
-    set_bit(masks[is_anchored(chunk, index) ? 1 : 0], index);
-  }
+  HWY_DYNAMIC_DISPATCH(unite_additions)
+  (visible, chunk.kept.data(), window_->get_replaced(chunk.age).data(),
+   use_set(RecordClass::kSpawn).data(), use_set(RecordClass::kAbsolute).data(),
+   kept_objects_.data());
 }
 
-void SharedRecords::find_anchors(std::size_t age) {
-  const ConstMaskSpan alive = history_->get_newest_world().get_alive_mask().get_words();
-  const ConstMaskSpan replaced = window_->get_replaced(age);
-  const ConstMaskSpan searched = window_->get_replaced(std::exchange(anchored_age_, age));
-  for (std::size_t block = 0; block < alive.size(); ++block) {
-    for_each_bit(
-        alive[block] & replaced[block] & ~searched[block], 64 * block, [&](std::size_t index) {
-          const ObjectId anchor =
-              anchor_finder_->find_anchor(index, window_->get_spawn_ages()[index]);
-          const bool is_usable =
-              !anchor.is_null() &&
-              formats_->can_be_anchor(history_->get_plan().get_type_at(anchor.index));
-          // A new object is not kept, so as its own anchor it has none.
-          anchor_indices_[index] = is_usable ? anchor.index : static_cast<std::uint16_t>(index);
-        });
+// A view may lack the anchor of a new object, so each gets an absolute record too. That takes less
+// time than testing the additions of each view.
+void SharedRecords::find_anchors() {
+  const MaskSpan spawns = use_set(RecordClass::kSpawn);
+  HWY_DYNAMIC_DISPATCH(unite_masks)(spawns, use_set(RecordClass::kAbsolute).data());
+  for (std::size_t block = 0; block < spawns.size(); ++block) {
+    for_each_bit(spawns[block], 64 * block, [&](std::size_t index) {
+      const ObjectId anchor = anchor_finder_->find_anchor(index, window_->get_spawn_ages()[index]);
+      // The tables must describe no avatar that is hidden from all clients.
+      const bool is_usable =
+          !anchor.is_null() && test_bit(kept_objects_, anchor.index) &&
+          formats_->can_be_anchor(history_->get_plan().get_type_at(anchor.index));
+      // A new object is not kept, so as its own anchor it has none.
+      anchor_indices_[index] = is_usable ? anchor.index : static_cast<std::uint16_t>(index);
+      spawns[block] ^= std::uint64_t{!is_usable} << index % 64;
+    });
   }
 }
 
 void SharedRecords::encode_additions() {
+  find_anchors();
   encode_set(RecordClass::kAbsolute, 0);
   encode_set(RecordClass::kSpawn, 0);
 }
@@ -202,9 +219,8 @@ std::size_t SharedRecords::encode_batch(const TypePlan& type, RecordClass record
   } else {
     rows = builder_.build_updates(format, world, *window_);
     // The window has the residuals of linear motions only.
-    if (!format.is_linear &&
-        HWY_DYNAMIC_DISPATCH(remove_unchanged_rows)(rows, format.values.size(),
-                                                    builder_.get_slots(), slots.data())) {
+    if (!format.is_linear && HWY_DYNAMIC_DISPATCH(remove_unchanged_rows)(
+                                 rows, format.values.size(), builder_.get_slots(), slots.data())) {
       builder_.select_slots(slots.first(end_block), first_block);
       if (builder_.get_slots().empty()) {
         return end_block;

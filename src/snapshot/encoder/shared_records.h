@@ -54,9 +54,9 @@ class SharedRecords {
     return kSetsPerAge * age + static_cast<std::size_t>(record_class) % kSetsPerAge;
   }
   MaskSpan use_set(RecordClass record_class, std::size_t age = 0);
-  void add_chunk(const ChunkPlan& chunk, const ViewLists& lists);
+  void add_chunk(const ChunkPlan& chunk, ConstMaskSpan visible);
   void encode_set(RecordClass record_class, std::size_t age);
-  void find_anchors(std::size_t age);
+  void find_anchors();
   // Returns the block of `slots` at which the next batch starts.
   std::size_t encode_batch(const TypePlan& type, RecordClass record_class, std::size_t age,
                            MaskSpan slots, std::size_t first_block);
@@ -70,9 +70,9 @@ class SharedRecords {
   std::size_t max_age_ = 0;
   std::array<RecordSet, kSetsPerAge*(kMaxBaselineAge + 1)> sets_;
   std::vector<Piece> pieces_;
-  // By object index, for those that have spawned in the newest `anchored_age_` ticks.
-  std::vector<std::uint16_t> anchor_indices_;
-  std::size_t anchored_age_ = 0;
+  std::vector<std::uint16_t>
+      anchor_indices_;       // By object index, for those that are new to a chunk.
+  MaskBuffer kept_objects_;  // Of any chunk.
   ChangeWindow previous_tick_;
   RowBuilder builder_;
 };

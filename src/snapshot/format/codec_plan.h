@@ -83,7 +83,7 @@ struct TypePlan {
   std::vector<std::uint8_t> private_columns;  // Visible to an owner or a group.
   std::vector<Motion> motions;
   std::optional<Motion> falling_motion;  // The first linear one with an acceleration.
-  bool has_axes = false;  // The type has a position, and all of it is public.
+  bool has_axes = false;                 // The type has a position, and all of it is public.
   std::array<Trajectory, 3> axes;
   std::optional<std::uint8_t> owner_column;
   std::optional<std::uint8_t> group_column;

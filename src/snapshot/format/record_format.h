@@ -72,7 +72,7 @@ struct RecordFormat {
   bool has_step_count = false;
   bool is_owned = false;
   bool is_addition = false;
-  bool is_linear = true;            // All motions of its columns are.
+  bool is_linear = true;           // All motions of its columns are.
   std::uint64_t type_columns = 0;  // Bit N stands for `TypePlan::columns[N]`.
   std::size_t column_count = 0;
   // The values, and for a follow-up as many more, whose predictions are the previous residuals.

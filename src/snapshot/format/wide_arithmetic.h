@@ -16,7 +16,8 @@ inline std::uint64_t multiply_high(std::uint64_t left, std::uint64_t right) {
 }
 
 // The portable form of divide_wide: a long division with two digits of 32 bits.
-inline std::uint64_t divide_by_digits(std::uint64_t high, std::uint64_t low, std::uint64_t divisor) {
+inline std::uint64_t divide_by_digits(std::uint64_t high, std::uint64_t low,
+                                      std::uint64_t divisor) {
   const int shift = std::countl_zero(divisor) & 63;
   divisor <<= shift;
   std::uint64_t remainder = high << shift | low >> 1 >> (63 - shift);

@@ -118,9 +118,9 @@ HWY_INLINE void record_column(const TypePlan& type, const ColumnPlan& column, co
     draft[column.visibility == Visibility::kAll ? kPublicChanges : kPrivateChanges][mask_index] |=
         changed;
     draft[kOwnershipChanges][mask_index] |= column.controls_visibility ? changed : 0;
-    draft[kChangedColumns][type.id.index] |=
-        std::uint64_t{1} << (&column - type.columns.data()) |
-        std::uint64_t{column.role == ColumnRole::kVelocity} << column.motion.position_column;
+    draft[kChangedColumns][type.id.index] |= std::uint64_t{1} << (&column - type.columns.data()) |
+                                             std::uint64_t{column.role == ColumnRole::kVelocity}
+                                                 << column.motion.position_column;
   }
 }
 
