@@ -32,6 +32,17 @@ void read_event_ranges(ByteReader& reader, ClientMessage& message) {
   }
 }
 
+void read_report(ByteReader& reader, LinkReport& report) {
+  report.packet_number = reader.read_fixed<std::uint16_t>();
+  report.receive_time = reader.read_fixed<std::uint16_t>();
+  report.received_count = reader.read_fixed<std::uint8_t>();
+  report.hold_time = reader.read_fixed<std::uint8_t>();
+  report.shard_loss_rate = reader.read_fixed<std::uint8_t>();
+  report.burst_rate = reader.read_fixed<std::uint16_t>();
+  report.idle_time = reader.read_fixed<std::uint8_t>();
+  report.received_mask = reader.read_fixed<std::uint16_t>();
+}
+
 }  // namespace
 
 void write_client_message(const ClientMessage& message, Bytes& output) {
@@ -69,25 +80,21 @@ std::optional<ClientMessage> parse_client_message(ByteSpan body) {
   ByteReader reader(body);
   const auto [requests_reply, is_stalled, is_closing, has_baseline, has_report, has_path_response,
               has_event_ranges, is_truncating] = read_flags<8>(reader);
-  ClientMessage message{.requests_reply = requests_reply,
-                        .is_stalled = is_stalled,
-                        .is_closing = is_closing,
-                        .replica_list_hash = reader.read_fixed<std::uint16_t>(),
-                        .next_event = read_counter(reader)};
+  // Filled in place: a copy would load the fields with vectors, and wait for their stores.
+  std::optional<ClientMessage> result(std::in_place);
+  ClientMessage& message = *result;
+  message.requests_reply = requests_reply;
+  message.is_stalled = is_stalled;
+  message.is_closing = is_closing;
+  message.replica_list_hash = reader.read_fixed<std::uint16_t>();
+  message.next_event = read_counter(reader);
   if (has_baseline) {
     message.baseline_tick = read_counter(reader);
     message.snapshot_depth = reader.read_fixed<std::uint8_t>();
   }
   if (has_report) {
-    message.report = {.packet_number = reader.read_fixed<std::uint16_t>(),
-                      .receive_time = reader.read_fixed<std::uint16_t>(),
-                      .received_count = reader.read_fixed<std::uint8_t>(),
-                      .hold_time = reader.read_fixed<std::uint8_t>(),
-                      .shard_loss_rate = reader.read_fixed<std::uint8_t>(),
-                      .burst_rate = reader.read_fixed<std::uint16_t>(),
-                      .idle_time = reader.read_fixed<std::uint8_t>(),
-                      .is_truncating = is_truncating,
-                      .received_mask = reader.read_fixed<std::uint16_t>()};
+    read_report(reader, message.report.emplace());
+    message.report->is_truncating = is_truncating;
   }
   if (has_path_response) {
     message.path_response = reader.read_fixed<std::uint64_t>();
@@ -96,7 +103,10 @@ std::optional<ClientMessage> parse_client_message(ByteSpan body) {
     read_event_ranges(reader, message);
   }
   message.input_block = reader.get_remaining();
-  return reader.is_ok() ? std::optional(std::move(message)) : std::nullopt;
+  if (!reader.is_ok()) {
+    result.reset();
+  }
+  return result;
 }
 
 }  // namespace tickwire

@@ -28,7 +28,8 @@ class FieldCoder {
       : min_(field.min),
         range_(std::int64_t{field.max} - field.min + 1),
         offset_(std::clamp(0, field.min, field.max) - min_),
-        order_(static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(range_ - 1) / 2))) {}
+        order_(static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(range_ - 1) / 2))),
+        has_changed_(false) {}
 
   void write(BitCursor& writer, std::int32_t value) {
     std::int64_t difference = value - min_ - offset_;
@@ -68,11 +69,12 @@ class FieldCoder {
     has_changed_ = true;
   }
 
-  std::int64_t min_ = 0;
-  std::int64_t range_ = 1;
-  std::int64_t offset_ = 0;
-  unsigned order_ = 0;
-  bool has_changed_ = false;
+  // Without initializers, so that an EntryCoder does not write the coders that it does not use.
+  std::int64_t min_;
+  std::int64_t range_;
+  std::int64_t offset_;
+  unsigned order_;
+  bool has_changed_;
 };
 
 // Holds the previous input of a block.
@@ -206,7 +208,11 @@ bool read_input_block(std::span<const InputFieldInfo> fields, InputSequence next
   if (first_sequence > next_sequence || first_sequence + count <= next_sequence) {
     return true;
   }
-  entries.resize(first_sequence + count - next_sequence);
+  // GCC would value-initialize each entry with `rep stos`, which is slower than a copy.
+  static const InputEntry empty_entry{};
+  for (InputSequence sequence = next_sequence; sequence < first_sequence + count; ++sequence) {
+    entries.push_back(empty_entry);
+  }
   EntryCoder coder(fields);
   for (auto entry = entries.rbegin(); entry != entries.rend() && reader.is_ok(); ++entry) {
     coder.read(reader, *entry);

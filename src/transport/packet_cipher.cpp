@@ -10,15 +10,8 @@ namespace {
 using Side = PacketCipher::Side;
 
 // The packet number ends the header.
-struct HeaderFormat {
-  std::size_t size;
-  std::size_t number_size;
-};
-
-constexpr HeaderFormat get_header_format(Side sender) {
-  return sender == Side::kClient ? HeaderFormat{kClientHeaderBytes, 3}
-                                 : HeaderFormat{kServerHeaderBytes, 2};
-}
+constexpr std::size_t kClientNumberBytes = 3;
+constexpr std::size_t kServerNumberBytes = 2;
 
 constexpr Side get_peer(Side side) { return side == Side::kClient ? Side::kServer : Side::kClient; }
 
@@ -43,13 +36,6 @@ ConnectionId make_connection_id(const TokenId& token_id, ReplicaId replica) {
   return ByteReader(token_id).read_fixed<std::uint64_t>() ^ replica;
 }
 
-std::optional<ConnectionId> peek_connection_id(ByteSpan datagram) {
-  if (datagram.size() < kClientHeaderBytes + kAeadTagBytes) {
-    return std::nullopt;
-  }
-  return ByteReader(datagram.subspan(1)).read_fixed<ConnectionId>();
-}
-
 PacketCipher::PacketCipher(const SessionKeys& keys, ReplicaId replica, Side side,
                            std::size_t path_index)
     : send_cipher_(derive_traffic_key(keys, replica, side, path_index)),
@@ -63,22 +49,17 @@ void PacketCipher::select_path(std::size_t path_index) {
   path_flag_ = path_index == 0 ? std::byte{} : kSecondPathFlag;
 }
 
-std::size_t PacketCipher::get_datagram_size(std::size_t body_size) const {
-  return get_header_format(side_).size + body_size + kAeadTagBytes;
-}
-
-std::span<std::byte> PacketCipher::get_body(std::span<std::byte> datagram) const {
-  return datagram.first(datagram.size() - kAeadTagBytes).subspan(get_header_format(side_).size);
-}
-
 void PacketCipher::seal(PacketType type, std::span<std::byte> datagram) {
-  const HeaderFormat header = get_header_format(side_);
   datagram[0] = static_cast<std::byte>(type) | path_flag_;
   if (side_ == Side::kClient) {
     std::memcpy(&datagram[1], &connection_id_, sizeof connection_id_);
+    std::memcpy(&datagram[kClientHeaderBytes - kClientNumberBytes], &next_number_,
+                kClientNumberBytes);
+  } else {
+    std::memcpy(&datagram[kServerHeaderBytes - kServerNumberBytes], &next_number_,
+                kServerNumberBytes);
   }
-  std::memcpy(&datagram[header.size - header.number_size], &next_number_, header.number_size);
-  send_cipher_.seal(next_number_++, datagram, header.size);
+  send_cipher_.seal(next_number_++, datagram, get_header_size());
 }
 
 std::size_t PacketCipher::send(PacketType type, ByteSpan body, const Address& destination,
@@ -91,16 +72,18 @@ std::size_t PacketCipher::send(PacketType type, ByteSpan body, const Address& de
 }
 
 OpenedPacket PacketCipher::open(ByteSpan datagram, std::span<std::byte> output) {
-  const HeaderFormat header = get_header_format(get_peer(side_));
-  if (datagram.size() < header.size + kAeadTagBytes || datagram.size() > kMaxDatagramBytes) {
+  const std::size_t header_size = side_ == Side::kServer ? kClientHeaderBytes : kServerHeaderBytes;
+  const std::size_t number_size = side_ == Side::kServer ? kClientNumberBytes : kServerNumberBytes;
+  if (datagram.size() < header_size + kAeadTagBytes || datagram.size() > kMaxDatagramBytes) {
     return {.fault = DatagramFault::kMalformed};
   }
-  std::uint64_t truncated = 0;
-  std::memcpy(&truncated, &datagram[header.size - header.number_size], header.number_size);
-  const PacketNumber number = expand_truncated(truncated, header.number_size * 8,
-                                               replay_window_.get_highest_sequence() + 1);
+  // The bytes after the packet number are ignored.
+  std::uint32_t word = 0;
+  std::memcpy(&word, &datagram[header_size - number_size], sizeof word);
+  const PacketNumber number =
+      expand_truncated(word, number_size * 8, replay_window_.get_highest_sequence() + 1);
   // Decrypting first costs a replay one AEAD call, and keeps forgeries out of the replay count.
-  const std::optional<ByteSpan> body = receive_cipher_.open(number, datagram, header.size, output);
+  const std::optional<ByteSpan> body = receive_cipher_.open(number, datagram, header_size, output);
   if (!body) {
     return {.fault = DatagramFault::kForged};
   }

@@ -30,7 +30,12 @@ inline constexpr std::size_t kServerOverheadBytes = kServerHeaderBytes + kAeadTa
 
 [[nodiscard]] ConnectionId make_connection_id(const TokenId& token_id, ReplicaId replica);
 // Returns nullopt if `datagram` is too short to be a client's.
-[[nodiscard]] std::optional<ConnectionId> peek_connection_id(ByteSpan datagram);
+[[nodiscard]] inline std::optional<ConnectionId> peek_connection_id(ByteSpan datagram) {
+  if (datagram.size() < kClientHeaderBytes + kAeadTagBytes) {
+    return std::nullopt;
+  }
+  return ByteReader(datagram.subspan(1)).read_fixed<ConnectionId>();
+}
 
 struct SessionKeys {
   Secret session_secret{};
@@ -56,9 +61,13 @@ class PacketCipher {
   PacketCipher(const SessionKeys& keys, ReplicaId replica, Side side, std::size_t path_index = 0);
 
   // Returns the size of the datagram that carries `body_size` bytes.
-  [[nodiscard]] std::size_t get_datagram_size(std::size_t body_size) const;
+  [[nodiscard]] std::size_t get_datagram_size(std::size_t body_size) const {
+    return get_header_size() + body_size + kAeadTagBytes;
+  }
   // Returns the part of `datagram` for the caller to fill before `seal`.
-  [[nodiscard]] std::span<std::byte> get_body(std::span<std::byte> datagram) const;
+  [[nodiscard]] std::span<std::byte> get_body(std::span<std::byte> datagram) const {
+    return datagram.first(datagram.size() - kAeadTagBytes).subspan(get_header_size());
+  }
   // Writes the header with the next packet number, and encrypts the body.
   void seal(PacketType type, std::span<std::byte> datagram);
   // Seals a copy of `body` into `sink`, and returns the size of the datagram.
@@ -81,6 +90,10 @@ class PacketCipher {
   [[nodiscard]] PacketNumber get_next_number() const { return next_number_; }
 
  private:
+  [[nodiscard]] std::size_t get_header_size() const {
+    return side_ == Side::kClient ? kClientHeaderBytes : kServerHeaderBytes;
+  }
+
   Aead send_cipher_;
   Aead receive_cipher_;
   ConnectionId connection_id_;

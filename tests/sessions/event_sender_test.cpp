@@ -38,7 +38,8 @@ struct EventPath {
   }
 
   EventLog log;
-  std::optional<EventSender> sender{std::in_place, log, 0, 1};
+  EventBlockCache cache;
+  std::optional<EventSender> sender{std::in_place, log, cache, 0, 1};
   EventLane lane{1};
   PacketNumber packet = 0;
 };
@@ -59,6 +60,36 @@ TEST(EventSenderTest, TailLeavesOutOldEventsOnlyOnceTheyHaveBeenSent) {
   EXPECT_EQ(path.lane.get_next_sequence(), 1);
   path.lane.handle_block(first_block);
   EXPECT_EQ(path.lane.get_next_sequence(), 5);
+}
+
+// Viewers acknowledge at different times, and have different size limits and private events.
+TEST(EventSenderTest, SharedCacheChangesNoTail) {
+  constexpr PlayerIndex kViewerCount = 8;
+  Random random(7);
+  EventLog log;
+  EventBlockCache shared_cache;
+  std::size_t hit_count = 0;
+  for (int round = 0; round < 500; ++round) {
+    const auto target = static_cast<PlayerIndex>(random.draw_bits() % (4 * kViewerCount));
+    append_events(log, 1, random.draw_bits() % 60,
+                  target < kViewerCount ? Audience{Audience::Kind::kPlayer, target} : Audience());
+    const EventSequence end = log.get_next_sequence();
+    for (PlayerIndex viewer = 0; viewer < kViewerCount; ++viewer) {
+      const EventSequence start =
+          end - std::min<EventSequence>(1 + random.draw_bits() % 4, end - 1);
+      const std::size_t max_size = 40 + random.draw_bits() % 160;
+      const auto write_tail = [&](EventBlockCache& cache) {
+        EventSender sender(log, cache, viewer, start);
+        Bytes block;
+        sender.write_tail(end, EventSender::TailMode::kAllAlways, max_size, block);
+        return std::tuple(block, sender.get_sent_end(), sender.has_backlog());
+      };
+      hit_count += shared_cache.find_block({start, end}, max_size) != nullptr ? 1 : 0;
+      EventBlockCache empty_cache;
+      ASSERT_EQ(write_tail(shared_cache), write_tail(empty_cache)) << "round " << round;
+    }
+  }
+  EXPECT_GT(hit_count, 500);
 }
 
 TEST(EventSenderTest, TailLeavesOutRepeatsOnlyIfThatMakesItFit) {
@@ -123,7 +154,7 @@ TEST(EventSenderTest, OnlyLostBlocksAreRetransmitted) {
   EXPECT_EQ(path.send_backlog(), std::vector({blocks[2], blocks[6], blocks[7]}));
 
   // A new primary skips what the client holds, too.
-  path.sender.emplace(path.log, 0, 1);
+  path.sender.emplace(path.log, path.cache, 0, 1);
   path.acknowledge();
   EXPECT_EQ(path.send_backlog(), std::vector({blocks[2], blocks[6], blocks[7]}));
 }
@@ -169,7 +200,7 @@ TEST(EventSenderTest, EventsArriveOnceAndInOrderUnderLossReorderingAndFailovers)
         events.push_back(*path.lane.poll_event());
       }
       if (random.draw_bool(0.02)) {
-        path.sender.emplace(path.log, 0, 1);
+        path.sender.emplace(path.log, path.cache, 0, 1);
         path.sender->assume_acknowledged(path.lane.get_next_sequence() + random.draw_int(0, 9));
       } else if (random.draw_bool(0.7)) {
         path.acknowledge();

@@ -117,21 +117,37 @@ DatagramFault handle_connect(GatewayState& state, const Address& source, ByteSpa
   return DatagramFault::kNone;
 }
 
-Session* find_session(const GatewayState& state, std::optional<ConnectionId> id) {
+Session* find_session(const GatewayState& state, ByteSpan datagram) {
+  const std::optional<ConnectionId> id = peek_connection_id(datagram);
   const auto entry = id ? state.sessions.find(*id) : state.sessions.end();
   return entry == state.sessions.end() ? nullptr : entry->second;
 }
 
-DatagramFault handle_client_data(GatewayState& state, const Address& source,
-                                 std::span<std::byte> datagram, TimePoint receive_time,
-                                 TimePoint now) {
-  const std::optional<ConnectionId> id = peek_connection_id(datagram);
-  if (!id) {
-    return DatagramFault::kMalformed;
+// `session` is the result of `find_session`.
+void route_datagram(GatewayState& state, const ReceivedDatagram& datagram, Session* session,
+                    TimePoint now) {
+  const auto& [source, bytes, receive_time, local_ip] = datagram;
+  state.arrival_ip = local_ip;
+  const PacketType type =
+      bytes.size() <= kMaxDatagramBytes ? get_packet_type(bytes) : PacketType::kInvalid;
+  DatagramFault fault = DatagramFault::kMalformed;
+  if (type == PacketType::kClientData && session != nullptr) {
+    fault = session->handle_datagram(source, bytes, receive_time, now);
+    if (fault == DatagramFault::kNone) {
+      ++state.stats.session_datagram_count;
+      state.session_receive_time = now;
+      state.flood_score = std::max(state.flood_score - 1, 0);
+      return;
+    }
+  } else if (type == PacketType::kClientData && peek_connection_id(bytes)) {
+    fault = DatagramFault::kForged;
+  } else if (type == PacketType::kHello) {
+    fault = handle_hello(state, source, bytes, now);
+  } else if (type == PacketType::kConnect) {
+    fault = handle_connect(state, source, bytes, now);
   }
-  Session* const session = find_session(state, id);
-  return session == nullptr ? DatagramFault::kForged
-                            : session->handle_datagram(source, datagram, receive_time, now);
+  state.count_fault(fault);
+  state.flood_score = std::min(state.flood_score + 1, kMaxFloodScore);
 }
 
 }  // namespace
@@ -143,7 +159,11 @@ GatewayState::GatewayState(const GameDefinition& game_definition,
       keyring(std::move(cluster_keys)),
       io(worker_io),
       referrals(io),
-      cookie_signer(io.get_entropy()) {}
+      cookie_signer(io.get_entropy()) {
+  // A collision is a mispredicted branch, which keeps the cache misses of consecutive lookups from
+  // overlapping.
+  sessions.max_load_factor(0.2F);
+}
 
 void GatewayState::count_fault(DatagramFault fault) {
   stats.malformed_datagram_count += fault == DatagramFault::kMalformed ? 1 : 0;
@@ -164,40 +184,22 @@ ClientGateway::~ClientGateway() = default;
 void ClientGateway::handle_datagram(const Address& source, std::span<std::byte> datagram,
                                     TimePoint receive_time, TimePoint now,
                                     const IpAddress& local_ip) {
-  state_->arrival_ip = local_ip;
-  const PacketType type =
-      datagram.size() <= kMaxDatagramBytes ? get_packet_type(datagram) : PacketType::kInvalid;
-  DatagramFault fault = DatagramFault::kMalformed;
-  if (type == PacketType::kClientData) {
-    fault = handle_client_data(*state_, source, datagram, receive_time, now);
-    if (fault == DatagramFault::kNone) {
-      ++state_->stats.session_datagram_count;
-      state_->session_receive_time = now;
-    }
-  } else if (type == PacketType::kHello) {
-    fault = handle_hello(*state_, source, datagram, now);
-  } else if (type == PacketType::kConnect) {
-    fault = handle_connect(*state_, source, datagram, now);
-  }
-  state_->count_fault(fault);
-  const bool is_of_session = type == PacketType::kClientData && fault == DatagramFault::kNone;
-  state_->flood_score =
-      std::clamp(state_->flood_score + (is_of_session ? -1 : 1), 0, kMaxFloodScore);
+  route_datagram(*state_, {source, datagram, receive_time, local_ip},
+                 find_session(*state_, datagram), now);
 }
 
-// No datagram deletes a session: only ticks do.
+// No datagram creates or deletes a session: only ticks do.
 void ClientGateway::handle_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now) {
-  std::vector<const Session*>& receivers = state_->scratch.receivers;
-  receivers.clear();
-  for (const ReceivedDatagram& datagram : datagrams) {
-    receivers.push_back(find_session(*state_, peek_connection_id(datagram.bytes)));
-  }
+  std::vector<Session*>& receivers = state_->scratch.receivers;
+  receivers.resize(datagrams.size());
+  std::ranges::transform(datagrams, receivers.begin(), [&](const ReceivedDatagram& datagram) {
+    return find_session(*state_, datagram.bytes);
+  });
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
     prefetch_ahead(receivers, index, [&](std::size_t next) {
       receivers[next]->prefetch_for_receive(datagrams[next].bytes.size());
     });
-    const ReceivedDatagram& datagram = datagrams[index];
-    handle_datagram(datagram.source, datagram.bytes, datagram.receive_time, now, datagram.local_ip);
+    route_datagram(*state_, datagrams[index], receivers[index], now);
   }
 }
 

@@ -81,6 +81,7 @@ void ClientLink::set_address(const Address& address, const IpAddress& local_ip) 
       path_mtu_ = {};
     }
     address_ = address;
+    ip_overhead_ = address.is_ipv4() ? kIpv4OverheadBytes : kIpv6OverheadBytes;
     estimator_.set_retransmitting(is_relay_address(address));
     candidate_.reset();
     restart();
@@ -100,11 +101,10 @@ std::size_t ClientLink::send_message(const ServerMessage& message, TimePoint now
   write_server_message(message, body);
   const std::size_t size = cipher_.send(PacketType::kServerData, body, *address_, get_sink());
   record_send(size, now);
-  const std::size_t byte_count = size + get_ip_overhead();
+  const std::size_t byte_count = size + ip_overhead_;
   const double rate = std::min(budget_.get_rate(), max_rate_) * SendBudget::kMessageShare;
   message_idle_time_ = std::min(
-      std::max(message_idle_time_, now) + from_seconds(static_cast<double>(byte_count) / rate),
-      now + kMaxDeficit);
+      std::max(message_idle_time_, now) + get_transfer_time(byte_count, rate), now + kMaxDeficit);
   return byte_count;
 }
 
@@ -128,7 +128,7 @@ std::optional<SentSnapshot> ClientLink::send_snapshot(const ServerMessage& messa
                               std::max<std::size_t>(
                                   choose_parity_count(layout.data_count, plan.parity_loss_rate),
                                   plan.min_parity_count)};
-  const std::size_t shard_overhead = kShardOverheadBytes - kIpv4OverheadBytes + get_ip_overhead();
+  const std::size_t shard_overhead = kShardOverheadBytes - kIpv4OverheadBytes + ip_overhead_;
   const SentSnapshot sent{
       .payload_size = payload.size(),
       .byte_count = transfer_.shard_count * (layout.get_shard_size() + shard_overhead),
@@ -189,7 +189,7 @@ std::size_t ClientLink::send_path_probe(bool is_search_allowed, TimePoint now) {
     std::ranges::fill(datagram, std::byte{});
     cipher_.seal(PacketType::kPathProbe, datagram);
     charge_datagram(size, now);
-    byte_count += size + get_ip_overhead();
+    byte_count += size + ip_overhead_;
   };
   const std::size_t probe_size = path_mtu_.get_due_probe_size(has_room, now);
   if (probe_size > 0) {
@@ -213,15 +213,11 @@ void ClientLink::record_send(std::size_t size, TimePoint now) {
 }
 
 void ClientLink::charge_datagram(std::size_t size, TimePoint now) {
-  size += get_ip_overhead();
+  size += ip_overhead_;
   estimator_.record_send(cipher_.get_next_number() - 1, size, now);
   budget_.charge(size, now);
   cap_idle_time_ = std::clamp(cap_idle_time_, now - SendBudget::kBurstTime, now + kMaxDeficit) +
-                   from_seconds(static_cast<double>(size) / max_rate_);
-}
-
-std::size_t ClientLink::get_ip_overhead() const {
-  return address_->is_ipv4() ? kIpv4OverheadBytes : kIpv6OverheadBytes;
+                   get_transfer_time(size, max_rate_);
 }
 
 bool ClientLink::check_block_credit(bool is_backlog, Duration interval, TimePoint now) {

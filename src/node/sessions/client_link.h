@@ -90,7 +90,6 @@ class ClientLink {
 
   // False while datagrams without a snapshot have taken their share of the budget.
   [[nodiscard]] bool has_message_credit(TimePoint now) const { return message_idle_time_ <= now; }
-  [[nodiscard]] std::size_t get_ip_overhead() const;
   void validate_path(const ClientMessage& message, const Address& source, bool is_newest,
                      TimePoint now);
   void send_burst(ByteSpan payload, bool ignores_budget, TimePoint now);
@@ -102,6 +101,7 @@ class ClientLink {
   GatewayState* gateway_;
   std::optional<Address> address_;
   std::uint8_t path_index_;
+  std::uint8_t ip_overhead_ = 0;  // The bytes of the IP and UDP headers for `address_`.
   IpAddress local_ip_{};
   PacketNumber newest_number_ = 0;  // Of the messages on this path.
   TimePoint receive_time_ = TimePoint::min();

@@ -10,13 +10,15 @@ namespace tickwire {
 static_assert(get_max_event_block_size(kMinDatagramBytes) >=
               kMaxEventBytes + 2 * kMaxEventOverheadBytes);
 
-EventSender::EventSender(const EventLog& log, PlayerIndex viewer, EventSequence first_event)
+EventSender::EventSender(const EventLog& log, EventBlockCache& cache, PlayerIndex viewer,
+                         EventSequence first_event)
     : log_(log),
       viewer_(viewer),
       first_event_(first_event),
       acknowledged_(first_event),
       oldest_event_(first_event),
-      sent_end_(first_event) {}
+      sent_end_(first_event),
+      cache_(cache) {}
 
 void EventSender::acknowledge(EventSequence next_event, std::span<const EventRange> ranges,
                               PacketNumber reported_packet) {
@@ -117,6 +119,11 @@ std::optional<Tick> EventSender::find_oldest_tick(EventSequence end) {
 
 std::pair<EventSequence, bool> EventSender::write_events(EventRange range, std::size_t max_size,
                                                          Bytes& output) {
+  if (const Bytes* const block = cache_.find_block(range, max_size);
+      block != nullptr && range.start >= std::max(oldest_event_, log_.get_first_sequence())) {
+    output = *block;
+    return {range.end, true};
+  }
   output.clear();
   EventSequence next = find_event(range.start, range.end);
   if (next >= range.end) {
@@ -124,13 +131,21 @@ std::pair<EventSequence, bool> EventSender::write_events(EventRange range, std::
   }
   EventBlockWriter writer(range.start, output);
   EventSequence written_end = range.start;
+  std::size_t min_size_limit = 0;
+  std::size_t public_count = 0;
   for (; next < range.end; next = find_event(written_end, range.end)) {
     const EventView event = log_.get_event(next);
-    if (output.size() + event.payload.size() + kMaxEventOverheadBytes > max_size) {
+    min_size_limit =
+        std::max(min_size_limit, output.size() + event.payload.size() + kMaxEventOverheadBytes);
+    if (min_size_limit > max_size) {
       break;
     }
     writer.add_event(event.sequence, event.tick, event.type, event.payload);
     written_end = next + 1;
+    public_count += event.audience.kind == Audience::Kind::kAll ? 1 : 0;
+  }
+  if (public_count == range.end - range.start) {
+    cache_.store_block(range, min_size_limit, output);
   }
   return {written_end, next >= range.end};
 }

@@ -7,6 +7,7 @@
 
 #include "common/time.h"
 #include "match/event_log.h"
+#include "node/sessions/event_block_cache.h"
 #include "transport/client_message.h"
 #include "transport/packet_cipher.h"
 
@@ -35,8 +36,9 @@ class EventSender {
     kAllAlways,
   };
 
-  // `log` must outlive the sender.
-  EventSender(const EventLog& log, PlayerIndex viewer, EventSequence first_event);
+  // `log` and `cache`, which the senders of one log share, must outlive the sender.
+  EventSender(const EventLog& log, EventBlockCache& cache, PlayerIndex viewer,
+              EventSequence first_event);
 
   // Takes the fields of the client's newest message. They may exceed `end`, if an earlier primary
   // had saved more. A block that the client lacks is lost if it was sent by `reported_packet`.
@@ -106,6 +108,7 @@ class EventSender {
   EventSequence acknowledged_;
   EventSequence oldest_event_;  // No event of the audience lies in [acknowledged_, oldest_event_).
   EventSequence sent_end_;
+  EventBlockCache& cache_;
   std::vector<Block> blocks_;       // Contiguous. The first one includes `acknowledged_`.
   std::vector<EventRange> ranges_;  // Of the client's newest message.
   std::size_t lost_count_ = 0;

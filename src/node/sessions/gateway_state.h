@@ -18,7 +18,7 @@ class SessionTable;
 
 // Reused by all sessions of a worker, so that they stay in the cache and do not allocate.
 struct ScratchBuffers {
-  std::vector<const Session*> receivers;
+  std::vector<Session*> receivers;
   std::vector<InputEntry> inputs;
   // Emptied buffers for the snapshots of one tick. The last was used last, and is still cached.
   std::vector<Bytes> payload_buffers;

@@ -30,6 +30,7 @@ class MatchSessions::Implementation {
                 .match = match,
                 .seats = match.get_seat_table(),
                 .event_log = match.get_event_log(),
+                .event_blocks = event_blocks,
                 .replica_id = replica_id,
                 .tick_rate = match.get_spec().tick_rate,
                 .snapshot_rate_limit = match.get_spec().tick_rate,
@@ -104,6 +105,7 @@ class MatchSessions::Implementation {
     }
   }
 
+  EventBlockCache event_blocks;
   SessionContext context;
   TickHistory history;
   SessionTable table;
@@ -111,7 +113,8 @@ class MatchSessions::Implementation {
   SnapshotCredit snapshot_credit;
   SaveHistory save_history{context.count_ticks(kMaxEventBacklogAge)};
   Tick saved_tick = 0;
-  Bytes hints;  // A standby reads them only when it is promoted.
+  Tick next_save_record_tick = 0;  // On a standby.
+  Bytes hints;                     // A standby reads them only when it is promoted.
   DisconnectReason closing_reason = DisconnectReason::kNone;
   TimePoint closing_time = kNever;
   int final_snapshot_count = 0;
@@ -213,8 +216,11 @@ void MatchSessions::release(Tick replicated_tick, Tick saved_tick, TimePoint now
 
 void MatchSessions::record_saved_tick(Tick saved_tick) {
   Implementation& self = *implementation_;
-  if (const SessionContext& context = self.context; !context.is_primary()) {
-    const Tick tick = context.match.get_tick();
+  const SessionContext& context = self.context;
+  // Each search of the event log misses the cache.
+  if (const Tick tick = context.match.get_tick();
+      !context.is_primary() && tick >= self.next_save_record_tick) {
+    self.next_save_record_tick = tick + SaveHistory::kResolutionTicks;
     self.save_history.record_saved_end(
         context.event_log.count_events_through(std::min(saved_tick, tick)) + 1, tick);
   }

@@ -10,6 +10,9 @@ namespace tickwire {
 
 class SaveHistory {
  public:
+  // Limits the number of entries to `delay_ticks / kResolutionTicks + 1`.
+  static constexpr Tick kResolutionTicks = 8;
+
   explicit SaveHistory(Tick delay_ticks) : delay_ticks_(delay_ticks) {}
 
   // Records that the events below `saved_end` are saved at `tick`. Neither argument may decrease.
@@ -30,9 +33,6 @@ class SaveHistory {
   [[nodiscard]] EventSequence get_delayed_end() const { return delayed_end_; }
 
  private:
-  // Limits the number of entries to `delay_ticks / kResolutionTicks + 1`.
-  static constexpr Tick kResolutionTicks = 8;
-
   struct Entry {
     Tick due_tick = 0;
     EventSequence saved_end = 0;

@@ -28,6 +28,7 @@ class SendPolicy {
   [[nodiscard]] std::optional<Tick> get_baseline() const { return baseline_; }
   [[nodiscard]] bool has_had_baseline() const { return has_had_baseline_; }
   void reset_sent_tick();
+  void prefetch_baseline() const { prefetch_object(baseline_); }
   void prefetch_chain() const { chain_.prefetch_entries(); }
   // Null except during a long transfer, and until the client has caught up after it.
   [[nodiscard]] SnapshotBacklog* get_backlog() { return backlog_.get(); }

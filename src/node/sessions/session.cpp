@@ -16,16 +16,17 @@ Session::Session(SessionContext& context, PlayerIndex player, TimePoint now)
     : context_(context),
       player_(player),
       receive_time_(now),
-      join_tick_(context.seats.get_seat(player).session_tick),
-      initial_input_offset_(get_input_offset(context, player)),
       inputs_(context.seats.get_seat(player).next_input_sequence, 0, context.tick_rate),
-      events_(context.event_log, player, context.seats.get_seat(player).first_event),
+      events_(context.event_log, context.event_blocks, player,
+              context.seats.get_seat(player).first_event),
+      join_tick_(context.seats.get_seat(player).session_tick),
       policy_(context, join_tick_),
+      link_(context.gateway, derive_keys(context.seats.get_seat(player).session),
+            context.replica_id, context.tick_rate, context.max_rate),
+      initial_input_offset_(get_input_offset(context, player)),
       identity_(context.seats.get_seat(player).session),
       first_input_(context.seats.get_seat(player).first_input_sequence),
-      first_event_(context.seats.get_seat(player).first_event),
-      link_(context.gateway, derive_keys(), context.replica_id, context.tick_rate,
-            context.max_rate) {
+      first_event_(context.seats.get_seat(player).first_event) {
   context_.gateway.sessions[make_connection_id(identity_.token_id, context_.replica_id)] = this;
 }
 
@@ -34,10 +35,10 @@ Session::~Session() {
 }
 
 // Without the token's key, the keys are random: the session is unreachable and times out.
-SessionKeys Session::derive_keys() const {
-  SessionKeys keys{.token_id = identity_.token_id, .nonce = identity_.nonce};
+SessionKeys Session::derive_keys(const SessionIdentity& identity) const {
+  SessionKeys keys{.token_id = identity.token_id, .nonce = identity.nonce};
   if (const auto secret =
-          derive_session_secret(*context_.gateway.keyring, identity_.key_id, identity_.token_id)) {
+          derive_session_secret(*context_.gateway.keyring, identity.key_id, identity.token_id)) {
     keys.session_secret = *secret;
   } else {
     context_.gateway.io.get_entropy().fill_bytes(keys.session_secret);
@@ -45,26 +46,16 @@ SessionKeys Session::derive_keys() const {
   return keys;
 }
 
-void Session::prefetch() const {
-  prefetch_bytes(this, sizeof(Session) - LinkEstimator::kSentLogBytes);
-}
-
-void Session::prefetch_for_frame() const {
-  prefetch_bytes(this, 1);
-  prefetch_object(inputs_);
-  prefetch_object(events_);
-  prefetch_object(ending_);
-  link_.get_estimator().prefetch_round_trip_time();
-}
-
 void Session::prefetch_for_receive(std::size_t datagram_size) const {
   link_.get_cipher().prefetch_for_open(datagram_size);
   link_.get_estimator().prefetch_sent_log();
   inputs_.prefetch_entries();
+  prefetch_object(context_);
 }
 
 void Session::prefetch_for_send() const {
   link_.get_cipher().prefetch_for_seal();
+  prefetch_object(context_.seats.get_seat(player_).state);
   policy_.prefetch_chain();
   link_.get_estimator().prefetch_sent_log();
 }
@@ -76,6 +67,7 @@ void Session::start_leading(TimePoint now) {
   }
   is_progress_current_ = false;
   is_client_stalled_ = false;
+  is_client_probing_ = false;
   released_position_.reset();
   input_gap_count_ = 0;
   if (ending_) {
@@ -94,13 +86,6 @@ void Session::start_leading(TimePoint now) {
 void Session::assume_progress(std::optional<Tick> baseline, EventSequence next_event) {
   policy_.set_baseline(std::max(baseline, policy_.get_baseline()));
   events_.assume_acknowledged(next_event);
-}
-
-void Session::take_inputs(std::vector<FrameInput>& output) { inputs_.take_inputs(player_, output); }
-
-bool Session::can_send() const {
-  return link_.get_address() && !has_client_closed_ &&
-         (ending_ || context_.seats.get_seat(player_).state == SeatState::kConnected);
 }
 
 LinkState Session::get_link_state(TimePoint now) const {

@@ -16,7 +16,7 @@ struct TickUpdate {
   ByteSpan snapshot;
 };
 
-class Session {
+class alignas(kCacheLineBytes) Session {
  public:
   // Starts the session that the seat of `player` names, and registers it with the gateway.
   Session(SessionContext& context, PlayerIndex player, TimePoint now);
@@ -26,11 +26,24 @@ class Session {
 
   // A loop over sessions prefetches each in two steps: first the object, and then what the object
   // points to and the loop uses.
-  void prefetch() const;
+  void prefetch() const {
+    const auto* const end =
+        reinterpret_cast<const std::byte*>(&link_ + 1) - LinkEstimator::kSentLogBytes;
+    prefetch_bytes(this, static_cast<std::size_t>(end - reinterpret_cast<const std::byte*>(this)));
+  }
   void prefetch_for_receive(std::size_t datagram_size) const;
   // The first step for `take_inputs`, which needs only a few fields.
-  void prefetch_for_frame() const;
+  void prefetch_for_frame() const {
+    prefetch_bytes(this, 3 * kCacheLineBytes);
+    link_.get_estimator().prefetch_round_trip_time();
+  }
   void prefetch_inputs() const { inputs_.prefetch_entries(); }
+  void prefetch_for_hints() const {
+    policy_.prefetch_baseline();
+    prefetch_bytes(&events_, kCacheLineBytes);
+    prefetch_bytes(&link_.get_budget(), 2 * sizeof(double));
+    prefetch_bytes(&link_.get_path_mtu(), 1);
+  }
   void prefetch_for_plan() const { policy_.prefetch_chain(); }
   void prefetch_for_send() const;
 
@@ -49,7 +62,7 @@ class Session {
   }
 
   // The next six are for the primary, and a session that has not ended.
-  void take_inputs(std::vector<FrameInput>& output);
+  void take_inputs(std::vector<FrameInput>& output) { inputs_.take_inputs(player_, output); }
   SendPlan plan_tick(const TickHistory& history, TimePoint now);
   void allow_repeated_snapshot() { policy_.reset_sent_tick(); }
   void send_update(const TickUpdate& update, TimePoint now);
@@ -79,7 +92,7 @@ class Session {
   [[nodiscard]] bool is_progress_current() const { return is_progress_current_; }
   // The client has proved that it receives at an address.
   [[nodiscard]] bool has_address() const { return link_.get_address().has_value(); }
-  [[nodiscard]] bool has_ended() const { return ending_.has_value(); }
+  [[nodiscard]] bool has_ended() const { return ending_ != nullptr; }
   // Requires `has_ended`.
   [[nodiscard]] DisconnectReason get_end_reason() const { return ending_->reason; }
   // Returns the reason to give the client after this ended session is deleted.
@@ -130,7 +143,12 @@ class Session {
   void handle_progress(const ClientMessage& message, TimePoint now);
   void answer_on_standby(const ClientMessage& message, ClientLink& link, TimePoint now);
   void send_admission();
-  [[nodiscard]] bool can_send() const;
+  // Requires `can_send`.
+  SendPlan plan_update(const TickHistory& history, TimePoint now);
+  [[nodiscard]] bool can_send() const {
+    return link_.get_address() && !has_client_closed_ &&
+           (ending_ || context_.seats.get_seat(player_).state == SeatState::kConnected);
+  }
   [[nodiscard]] bool is_link_status_due(const TickUpdate& update, Duration interval) const;
   [[nodiscard]] LinkState get_link_state(TimePoint now) const;
   [[nodiscard]] ServerMessage make_message() const;
@@ -153,7 +171,7 @@ class Session {
   void send_ending_messages(TimePoint now);
   void send_final_events(TimePoint now);
 
-  [[nodiscard]] SessionKeys derive_keys() const;
+  [[nodiscard]] SessionKeys derive_keys(const SessionIdentity& identity) const;
   ClientLink& find_or_create_link(std::size_t path_index);
   // True if the secondary link has a validated address, which the client still uses.
   [[nodiscard]] bool is_secondary_link_active(TimePoint now) const;
@@ -166,6 +184,7 @@ class Session {
   ClientLink& choose_snapshot_link(const SendPlan& plan, TimePoint now);
   void send_secondary_probes(bool allows_path_search, TimePoint now);
 
+  // A frame needs only the members up to the start of `events_`, which fill three cache lines.
   SessionContext& context_;
   PlayerIndex player_;
   bool has_received_datagram_ = false;  // A datagram under the session's keys has arrived.
@@ -177,6 +196,9 @@ class Session {
   bool is_secondary_turn_ = false;  // The last snapshot took the secondary link.
   std::uint16_t client_list_hash_ = 0;
   TimePoint receive_time_;
+  std::unique_ptr<Ending> ending_;
+  InputBuffer inputs_;
+  EventSender events_;
   // Twice what the client library can send. It bounds the time spent on decoding one client.
   RateLimiter<1000, 512> datagram_limiter_;
   Tick join_tick_;
@@ -188,22 +210,19 @@ class Session {
   Tick snapshot_tick_ = 0;
   std::bitset<kMaxTickRate> snapshot_ticks_;  // Bit N is for tick `snapshot_tick_ - N`.
   Tick list_tick_ = 0;                        // Of the last replica list.
+  SendPolicy policy_;
+  std::optional<Aead> handshake_cipher_;  // Until the client has spoken.
+  // Null until the client uses a second path. Either link can be that of path 0.
+  std::unique_ptr<ClientLink> secondary_link_;
+  ClientLink link_;  // The main link. `prefetch` ends within it, so later members must be cold.
+
   // The seat's `tick - next_input_sequence` when this replica first saw it. Its growth is the
   // number of ticks that had no input.
   std::int64_t initial_input_offset_;
-  InputBuffer inputs_;
-  EventSender events_;
-  SendPolicy policy_;
-  std::optional<Ending> ending_;
-  std::optional<Aead> handshake_cipher_;  // Until the client has spoken.
   SessionIdentity identity_;
   // Copied from the seat, which an ended session can outlive.
   InputSequence first_input_;
   EventSequence first_event_;
-  // Null until the client uses a second path. Either link can be that of path 0.
-  std::unique_ptr<ClientLink> secondary_link_;
-  ClientLink
-      link_;  // The main link. Last, because it ends with the part that `prefetch` leaves out.
 };
 
 // Call in each step of a loop over `sessions`, which are pointers that may be null. Prefetches the

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "match/match.h"
+#include "node/sessions/event_block_cache.h"
 #include "node/sessions/gateway_state.h"
 
 namespace tickwire {
@@ -43,6 +44,7 @@ struct SessionContext {
   const Match& match;
   const SeatTable& seats;
   const EventLog& event_log;
+  EventBlockCache& event_blocks;
   ReplicaId replica_id;
   int tick_rate;
   int snapshot_rate_limit;
@@ -59,7 +61,9 @@ struct SessionContext {
   std::uint16_t replica_list_hash = 0;
   Tick replicated_tick = 0;
   TimePoint event_repeat_time = kNever;  // Primary: when Session::repeat_recent_events is due.
-  EventSequence saved_event_end = 1;     // The events below it are saved.
+  // No session that is stalled or probing has received anything after this.
+  TimePoint last_probe_time = TimePoint::min();
+  EventSequence saved_event_end = 1;  // The events below it are saved.
   // Primary: it has been sending the events below this for kMaxEventBacklogAge.
   EventSequence overdue_event_end = 1;
 };

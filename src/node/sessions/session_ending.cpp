@@ -37,7 +37,7 @@ void Session::end(DisconnectReason reason, bool is_abandoned, TimePoint now) {
   if (reason == DisconnectReason::kTooFarBehind || reason == DisconnectReason::kPathMtuTooSmall) {
     ending.event_end = 0;
   }
-  ending_ = ending;
+  ending_ = std::make_unique<Ending>(ending);
 }
 
 bool Session::is_ending_replicated() const {

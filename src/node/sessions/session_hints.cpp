@@ -1,5 +1,7 @@
 #include "node/sessions/session_hints.h"
 
+#include "common/varint_word.h"
+
 namespace tickwire {
 namespace {
 
@@ -38,20 +40,30 @@ void apply_slow_links(ByteReader& reader, const SessionTable& table, Tick tick) 
 // one varint.
 void write_session_hints(const SessionContext& context, const SessionTable& table,
                          ByteSpan division, Bytes& output) {
+  for (const std::unique_ptr<Session>& session : table.get_sessions()) {
+    if (session) {
+      session->prefetch_for_hints();
+    }
+  }
   const Tick tick = context.match.get_tick();
   const EventSequence next_event = context.event_log.get_next_sequence();
   ByteWriter writer(output);
   writer.write_sized_bytes(division);
   write_values(writer, tick, next_event);
   write_slow_links(table, writer);
+  const std::size_t offset = output.size();
+  output.resize(offset + 2 * kMaxVarintBytes * table.get_sessions().size());
+  std::byte* end = output.data() + offset;
   for (const std::unique_ptr<Session>& session : table.get_sessions()) {
     const std::optional<Tick> baseline = session ? session->get_baseline() : std::nullopt;
-    writer.write_varint(baseline && *baseline <= tick ? tick + 1 - *baseline : 0);
+    end = store_varint(baseline && *baseline <= tick ? tick + 1 - *baseline : 0, end);
     // A standby may still have a session that has ended here, so no session means no progress.
     const EventSequence acknowledged = session ? session->get_acknowledged_event() : 0;
-    writer.write_varint((next_event - acknowledged) * kDatagramSizes.size() +
-                        (session ? session->get_datagram_size_index() : 0));
+    end = store_varint((next_event - acknowledged) * kDatagramSizes.size() +
+                           (session ? session->get_datagram_size_index() : 0),
+                       end);
   }
+  output.resize(static_cast<std::size_t>(end - output.data()));
 }
 
 ByteSpan read_hinted_division(ByteSpan hints) { return ByteReader(hints).read_sized_bytes(); }

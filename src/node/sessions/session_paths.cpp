@@ -24,7 +24,7 @@ ClientLink& Session::find_or_create_link(std::size_t path_index) {
   }
   if (!secondary_link_) {
     secondary_link_ =
-        std::make_unique<ClientLink>(context_.gateway, derive_keys(), context_.replica_id,
+        std::make_unique<ClientLink>(context_.gateway, derive_keys(identity_), context_.replica_id,
                                      context_.tick_rate, context_.max_rate, path_index);
   }
   return *secondary_link_;

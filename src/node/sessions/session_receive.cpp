@@ -51,6 +51,9 @@ DatagramFault Session::handle_datagram(const Address& source, std::span<std::byt
   if (first_link.accept(packet.number)) {
     handle_progress(*message, now);
   }
+  if (is_client_stalled_ || is_client_probing_) {
+    context_.last_probe_time = now;
+  }
   if (!context_.is_primary() && link.get_address() == source) {
     answer_on_standby(*message, link, now);
   }
@@ -138,6 +141,7 @@ void Session::handle_join_request(JoinRequest request, TimePoint now) {
   stall_start_tick_ = context_.match.get_tick();
   is_client_stalled_ =
       context_.match.get_tick() > join_tick_ + context_.count_ticks(kMaxAdmissionDelay);
+  context_.last_probe_time = now;
   link_.set_address(request.address, request.local_ip);
   handshake_cipher_ = std::move(request.handshake_cipher);
   if (context_.is_primary() && join_tick_ <= context_.replicated_tick) {

@@ -29,9 +29,10 @@ bool fits_first_shard(ByteSpan event_block, std::size_t snapshot_size, bool has_
 }  // namespace
 
 SendPlan Session::plan_tick(const TickHistory& history, TimePoint now) {
-  if (!can_send()) {
-    return {};
-  }
+  return can_send() ? plan_update(history, now) : SendPlan();
+}
+
+SendPlan Session::plan_update(const TickHistory& history, TimePoint now) {
   if (secondary_link_) {
     choose_main_link(now);
   }
@@ -42,8 +43,8 @@ SendPlan Session::plan_tick(const TickHistory& history, TimePoint now) {
     link.max_shard_size =
         std::min(link.max_shard_size, get_max_shard_size(secondary_link_->get_datagram_size()));
   }
-  const SendPlan plan = policy_.plan_tick(history, link, context_.get_scheduled_tick(now),
-                                          events_.find_oldest_tick(get_event_end()));
+  SendPlan plan = policy_.plan_tick(history, link, context_.get_scheduled_tick(now),
+                                    events_.find_oldest_tick(get_event_end()));
   if (plan.is_link_limited) {
     link_.get_budget().mark_limited();
   }

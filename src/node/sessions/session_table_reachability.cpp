@@ -21,6 +21,9 @@ bool SessionTable::is_missing_clients(TimePoint now) const {
 
 // Each player counts once, even with a session and a waiting join.
 double SessionTable::get_probing_share(TimePoint now) const {
+  if (waiting_joins_.empty() && context_.last_probe_time <= now - kRecentTime) {
+    return 0;
+  }
   const auto is_probing = [&](const Session& session) {
     // Until a client reports a stall, it probes three times as often.
     const Duration max_age = session.is_client_stalled() ? kRecentTime : kRecentTime / 3;

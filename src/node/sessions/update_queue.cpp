@@ -28,7 +28,7 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
   Batch& batch = batches_[batch_count_ - 1];
   const auto sessions = table_.get_sessions();
   batch.tick = context_.match.get_tick();
-  batch.entries.assign(sessions.size(), {});
+  batch.entries.resize(sessions.size());
   if (std::vector<Bytes>& buffers = context_.gateway.scratch.payload_buffers;
       batch.payloads.capacity() == 0 && !buffers.empty()) {
     batch.payloads = std::move(buffers.back());
@@ -39,12 +39,14 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
   for (std::size_t index = 0; index < sessions.size(); ++index) {
     prefetch_ahead(sessions, index, [&](std::size_t next) { sessions[next]->prefetch_for_plan(); });
     if (!sessions[index]) {
+      batch.entries[index] = {};
       continue;
     }
     const auto player = static_cast<PlayerIndex>(index);
-    Entry& entry = batch.entries[player];
-    entry.applied_input = context_.seats.get_seat(player).next_input_sequence - 1;
-    entry.plan = sessions[player]->plan_tick(history_, now);
+    // In place: a copy of the plan would load its fields with vectors, and wait for their stores.
+    const Entry& entry =
+        *new (&batch.entries[player]) Entry{context_.seats.get_seat(player).next_input_sequence - 1,
+                                            sessions[player]->plan_tick(history_, now)};
     const Tick join_tick = sessions[player]->get_join_tick();
     if (const std::optional<SnapshotPlan>& snapshot = entry.plan.snapshot) {
       requests_.push_back({.viewer = player,
@@ -139,8 +141,8 @@ void UpdateQueue::send_batches(std::size_t count, TimePoint now) {
   prefetch_elements(newest.entries);
   for (std::size_t player = 0; player < sessions.size(); ++player) {
     prefetch_ahead(sessions, player, [&](std::size_t next) {
-      sessions[next]->prefetch_for_send();
-      if (next < newest.entries.size()) {
+      if (next < newest.entries.size() && newest.entries[next].plan.snapshot) {
+        sessions[next]->prefetch_for_send();
         const ByteSpan snapshot = newest.get_snapshot(next);
         prefetch_bytes(snapshot.data(), std::min(snapshot.size(), kMaxDatagramBytes));
       }

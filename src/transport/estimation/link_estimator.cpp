@@ -47,14 +47,6 @@ Duration get_elapsed(std::uint16_t earlier, std::uint16_t later) {
 LinkEstimator::LinkEstimator(int tick_rate)
     : polling_error_(std::max(get_tick_offset(1, tick_rate) - get_tick_offset(1, 60), 0ns)) {}
 
-void LinkEstimator::record_send(PacketNumber number, std::size_t size, TimePoint now) {
-  newest_sent_ = number;
-  sent_byte_count_ += size;
-  sent_[number % kSentPacketCount] = {to_report_time(now),
-                                      static_cast<std::uint16_t>(sent_byte_count_ / kByteUnit)};
-  unreported_since_ = std::min(unreported_since_, now);
-}
-
 std::optional<LinkSample> LinkEstimator::handle_report(const LinkReport& report,
                                                        TimePoint receive_time) {
   shard_loss_rate_ = report.shard_loss_rate / 256.0;
@@ -121,10 +113,10 @@ TimePoint LinkEstimator::predict_idle_time(double rate, bool has_queue) const {
       previous_send_time_ + (has_queue && has_delay_sample ? delay_ - base_delay_ : 0s);
   for (PacketNumber number = newest_reported_ + 1; number <= newest_sent_; ++number) {
     const SentPacket& sent = get_sent(number);
-    const auto size = static_cast<double>(count_bytes(get_sent(number - 1), sent));
+    const std::size_t size = count_bytes(get_sent(number - 1), sent);
     idle_time =
         std::max(idle_time, previous_send_time_ + get_elapsed(previous_sent_.time, sent.time)) +
-        from_seconds(size / rate);
+        get_transfer_time(size, rate);
   }
   return idle_time;
 }
@@ -200,9 +192,8 @@ void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber numbe
   // Waiting behind a large snapshot is no stall.
   const std::size_t byte_count = count_bytes(previous_sent_, sent);
   const Duration busy_time =
-      report.burst_rate == 0
-          ? 0s
-          : from_seconds(static_cast<double>(byte_count) / (report.burst_rate * kBurstRateUnit));
+      report.burst_rate == 0 ? 0s
+                             : get_transfer_time(byte_count, report.burst_rate * kBurstRateUnit);
   // One retransmission leaves no queue, so fewer snapshots would not shorten it.
   const Duration retransmission_time = is_retransmitting_ ? 3 * base_round_trip_time_ / 2 : 0s;
   stalls_.record_delay(delay_,

@@ -41,7 +41,13 @@ class LinkEstimator {
   explicit LinkEstimator(int tick_rate = 60);
 
   // Call for every packet number in turn. `size` includes the IP and UDP headers.
-  void record_send(PacketNumber number, std::size_t size, TimePoint now);
+  void record_send(PacketNumber number, std::size_t size, TimePoint now) {
+    newest_sent_ = number;
+    sent_byte_count_ += size;
+    sent_[number % kSentPacketCount] = {to_report_time(now),
+                                        static_cast<std::uint16_t>(sent_byte_count_ / kByteUnit)};
+    unreported_since_ = std::min(unreported_since_, now);
+  }
   // Returns a sample if `report` completes one. Ignores a report of a datagram that was not sent.
   std::optional<LinkSample> handle_report(const LinkReport& report, TimePoint receive_time);
   // Forgets the datagrams in flight, the base delay and the stalls, for a new path or a new term.

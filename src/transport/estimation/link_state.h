@@ -6,6 +6,13 @@
 
 namespace tickwire {
 
+// Returns the time that `byte_count` bytes take at `rate` bytes per second. Unlike `from_seconds`,
+// it rounds without a branch.
+inline Duration get_transfer_time(std::size_t byte_count, double rate) {
+  const double nanoseconds = static_cast<double>(byte_count) / rate * 1e9 + 0.5;
+  return std::chrono::nanoseconds(static_cast<std::int64_t>(nanoseconds));
+}
+
 // What a link does with the datagrams that it cannot deliver in time.
 enum class LinkKind : std::uint8_t {
   kSteady,    // It loses them.

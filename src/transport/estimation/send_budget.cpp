@@ -217,12 +217,4 @@ bool SendBudget::check_credit_after(std::size_t size, TimePoint now, Duration ma
   return has_room;
 }
 
-void SendBudget::charge(std::size_t size, TimePoint now) {
-  idle_time_ = predict_idle_time(size, now);
-}
-
-TimePoint SendBudget::predict_idle_time(std::size_t size, TimePoint now) const {
-  return std::max(idle_time_, now - kBurstTime) + from_seconds(static_cast<double>(size) / rate_);
-}
-
 }  // namespace tickwire

@@ -41,7 +41,7 @@ class SendBudget {
   bool check_credit(TimePoint now);
   // Returns what `check_credit(now + max_queue)` will after a charge of `size` bytes.
   bool check_credit_after(std::size_t size, TimePoint now, Duration max_queue);
-  void charge(std::size_t size, TimePoint now);
+  void charge(std::size_t size, TimePoint now) { idle_time_ = predict_idle_time(size, now); }
 
   // Sets the rates, `is_capacity_stale`, `has_queue` and `has_event_backlog`.
   void fill_state(LinkState& state, TimePoint now) const;
@@ -60,7 +60,9 @@ class SendBudget {
     double previous_rate = 0;
   };
 
-  [[nodiscard]] TimePoint predict_idle_time(std::size_t size, TimePoint now) const;
+  [[nodiscard]] TimePoint predict_idle_time(std::size_t size, TimePoint now) const {
+    return std::max(idle_time_, now - kBurstTime) + get_transfer_time(size, rate_);
+  }
   [[nodiscard]] bool is_near_capacity(const LinkSample& sample) const;
   void update_capacity(const LinkSample& sample);
   void raise_rate(const LinkSample& sample);
