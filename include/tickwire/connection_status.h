@@ -46,8 +46,9 @@ enum class DisconnectReason : std::uint8_t {
   // Reported by the server.
   kViewTooLarge,
   kPathMtuTooSmall,
+  kMatchFailed,  // Like kMatchAborted, but the client may lack the last saved events.
 };
-inline constexpr DisconnectReason kLastDisconnectReason = DisconnectReason::kPathMtuTooSmall;
+inline constexpr DisconnectReason kLastDisconnectReason = DisconnectReason::kMatchFailed;
 
 // These return the name in snake case, such as "match_full".
 [[nodiscard]] std::string_view to_string(ConnectionState state);

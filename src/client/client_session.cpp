@@ -145,7 +145,7 @@ void ClientSession::handle_standby_message(ReplicaChannel& channel, const Server
 // The primary of an aborted match may know of more saved events than the sender of `reason`, which
 // repeats it.
 void ClientSession::handle_indirect_reason(DisconnectReason reason, TimePoint now) {
-  if (reason != DisconnectReason::kMatchAborted ||
+  if ((reason != DisconnectReason::kMatchAborted && reason != DisconnectReason::kMatchFailed) ||
       any_link_status_time_ < now - kFinalDeliveryTimeout) {
     end(reason);
   }

@@ -35,6 +35,7 @@ constexpr auto kReasonTexts = std::to_array<ReasonText>({
     {"protocol_error", "The client cannot decode the server's data, or its inputs have a gap."},
     {"view_too_large", "A snapshot of this client's view exceeds the limit of 1,024 datagrams."},
     {"path_mtu_too_small", "The network path drops UDP datagrams of 768 bytes, the minimum size."},
+    {"match_failed", "The match was aborted, and its last saved events may not have arrived."},
 });
 static_assert(kReasonTexts.size() == static_cast<std::size_t>(kLastDisconnectReason) + 1);
 

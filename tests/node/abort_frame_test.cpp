@@ -76,7 +76,8 @@ TEST_F(AbortFrameTest, RequestAbortsAMatchThatHasNoMachineForAStandby) {
     EXPECT_EQ(read_record().abort_cause, AbortCause::kRequested);
     EXPECT_THAT(read_record().end_reason, testing::EndsWith("no standby"));
     cluster->run_for(1s);
-    EXPECT_EQ(client.get_disconnect_reason(), DisconnectReason::kMatchAborted);
+    EXPECT_EQ(client.get_disconnect_reason(),
+              kills_primary ? DisconnectReason::kMatchFailed : DisconnectReason::kMatchAborted);
   }
 }
 

@@ -117,7 +117,7 @@ TEST_F(PeerPartitionTest, MinorityLearnsTheAbortFromTheStore) {
   ASSERT_TRUE(wait_for_phase(MatchPhase::kAborted, 15s));
   EXPECT_EQ(request_phase(get_node_index(match.primary)), MatchPhase::kAborted);
   cluster->run_for(5s);
-  EXPECT_EQ(players.back().get_client().get_disconnect_reason(), DisconnectReason::kMatchAborted);
+  EXPECT_EQ(players.back().get_client().get_disconnect_reason(), DisconnectReason::kMatchFailed);
 }
 
 TEST_F(PeerPartitionTest, MinorityIssuesNoTokenAfterARequestedAbort) {

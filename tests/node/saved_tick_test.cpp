@@ -95,25 +95,24 @@ TEST_F(SavedTickTest, UnresolvedMatchServesNoEventThatItReplacesAfterResuming) {
   EXPECT_FALSE(page.is_last_page);
 }
 
-class SavedTickKnownIssueTest : public SavedTickTest {
+class SavedTickOnFiveNodesTest : public SavedTickTest {
  protected:
   void SetUp() override { start_playing(5); }
 };
 
-TEST_F(SavedTickKnownIssueTest, ClientGetsTheSavedEventsOrAnotherReasonIfAStandbyAborts) {
+TEST_F(SavedTickOnFiveNodesTest, ClientIsToldOfThePossibleLossIfAStandbyAborts) {
   set_member_conditions({.fsync_delay = 50ms});
   cluster->run_for(300ms);
   get_node(match.primary).kill();
   get_node(match.standbys[0]).kill();
   ASSERT_TRUE(wait_for_phase(MatchPhase::kAborted));
   cluster->run_for(5s);
-  const EventSequence last_saved_event = find_last_saved_event(get_node_index(match.standbys[1]));
-  ASSERT_GE(last_saved_event, player->get_events().back().sequence);
-  expect_known_failure([&] {
-    EXPECT_TRUE(player->get_events().back().sequence == last_saved_event ||
-                player->get_client().get_disconnect_reason() != DisconnectReason::kMatchAborted);
-  });
+  EXPECT_GT(find_last_saved_event(get_node_index(match.standbys[1])),
+            player->get_events().back().sequence);
+  EXPECT_EQ(player->get_client().get_disconnect_reason(), DisconnectReason::kMatchFailed);
 }
+
+using SavedTickKnownIssueTest = SavedTickOnFiveNodesTest;
 
 TEST_F(SavedTickKnownIssueTest, ResultIsKnownToBeCompleteAfterAPowerLoss) {
   restart_cluster_after_power_loss();

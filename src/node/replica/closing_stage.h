@@ -14,14 +14,15 @@ class ClosingStage {
   ClosingStage(const ReplicaContext& context, MatchRunner& runner, bool can_apply_frames) {
     MatchSessions& sessions = runner.get_sessions();
     const MatchConfig& record = context.replica.get_config();
-    // The reason tells a client that it has every saved event, so it needs the saved frames.
+    const DisconnectReason reason = get_closing_reason(context.replica, runner.get_match());
+    // With a final saved tick, the reason promises every saved event, so it needs the saved frames.
     if (runner.get_tick() >= read_final_saved_tick(record).value_or(0)) {
-      sessions.close(get_closing_reason(record), context.get_now());
+      sessions.close(reason, context.get_now());
     } else if (sessions.get_session_count() > 0 && can_apply_frames &&
                runner.get_tick() == context.replica.get_last_tick()) {
       final_frame_fetcher_.emplace(context.worker, context.replica, runner, context.poll_replica);
     } else {
-      sessions.close_without_notice(get_closing_reason(record));
+      sessions.close_without_notice(reason);
     }
   }
 

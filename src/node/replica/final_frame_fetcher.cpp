@@ -23,6 +23,20 @@ ReadFinalLogRequest::Response read_final_log(const Replica* replica,
   return slice.empty() ? std::nullopt : std::optional(Bytes(slice.begin(), slice.end()));
 }
 
+DisconnectReason get_closing_reason(const Replica& replica, const Match& match) {
+  const MatchConfig& record = replica.get_config();
+  if (record.phase == MatchPhase::kEnded) {
+    return DisconnectReason::kMatchEnded;
+  }
+  // Without a final saved tick, the result counts the whole of the longest log as saved.
+  const EventLog& events = match.get_event_log();
+  const bool has_released_longest_log =
+      record.complete_position && match.get_tick() >= record.complete_position->tick &&
+      events.count_events_through(replica.get_saved_tick()) + 1 == events.get_next_sequence();
+  return read_final_saved_tick(record) || has_released_longest_log ? DisconnectReason::kMatchAborted
+                                                                   : DisconnectReason::kMatchFailed;
+}
+
 FinalFrameFetcher::FinalFrameFetcher(WorkerContext& context, const Replica& replica,
                                      MatchRunner& runner, std::function<void()> handle_close)
     : context_(context),
@@ -30,7 +44,7 @@ FinalFrameFetcher::FinalFrameFetcher(WorkerContext& context, const Replica& repl
       handle_close_(std::move(handle_close)),
       log_(replica.get_log().get_last_position()),
       saved_tick_(read_final_saved_tick(replica.get_config()).value_or(0)),
-      reason_(get_closing_reason(replica.get_config())),
+      reason_(get_closing_reason(replica, runner.get_match())),
       sources_(get_members(replica.get_config())),
       timeout_time_(context.get_now() + kSessionTimeout) {
   send_request();

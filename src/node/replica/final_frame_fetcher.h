@@ -20,10 +20,8 @@ struct ReadFinalLogRequest {
 // `replica` is null if the worker has no such replica.
 ReadFinalLogRequest::Response read_final_log(const Replica* replica, replication::LogOffset offset);
 
-[[nodiscard]] inline DisconnectReason get_closing_reason(const MatchConfig& final_record) {
-  return final_record.phase == MatchPhase::kEnded ? DisconnectReason::kMatchEnded
-                                                  : DisconnectReason::kMatchAborted;
-}
+// For the clients of `replica`, which has a final record. `match` is its state.
+[[nodiscard]] DisconnectReason get_closing_reason(const Replica& replica, const Match& match);
 
 class FinalFrameFetcher {
  public:

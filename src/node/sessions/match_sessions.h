@@ -83,8 +83,8 @@ class MatchSessions {
   // For a join that the caller has removed from a frame: its client gets `reason`.
   void refuse_join(const SessionIdentity& identity, DisconnectReason reason);
   // Refuses joins, delivers the events that `release` has reported as saved, and then disconnects
-  // each client with `reason`, kMatchEnded or kMatchAborted. Works in either role. Afterwards, only
-  // the timer functions need to be called.
+  // each client with `reason`: kMatchEnded, kMatchAborted or kMatchFailed. Works in either role.
+  // Afterwards, only the timer functions need to be called.
   void close(DisconnectReason reason, TimePoint now);
   // Refuses joins with `reason`, and leaves it to the other replicas to tell the clients.
   void close_without_notice(DisconnectReason reason);

@@ -164,8 +164,9 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
   void expect_saved_events_after_abort(MatchHistory& history) {
     const auto saved_tick = read_final_saved_tick(cluster_.get_record(history.match_id).config);
     for (ClientHistory& client : history.clients) {
-      if (client.was_told_match_aborted && saved_tick) {
-        client.expects_events_through_tick = *saved_tick;
+      if (client.was_told_match_aborted) {
+        // kAllTicks itself would also claim that the match has ended.
+        client.expects_events_through_tick = saved_tick.value_or(ClientHistory::kAllTicks - 1);
       }
     }
   }
