@@ -170,7 +170,7 @@ void NodeRegistration::write_record() {
 void NodeRegistration::finish_cycle(const Status& status) {
   const TimePoint now = context_.get_now();
   if (!status.is_ok()) {
-    context_.last_store_failure_time = last_failure_time_ = now;
+    last_failure_time_ = now;
     if (is_store_available_.value_or(true)) {
       context_.io.report_event({.kind = NodeEventKind::kStoreError,
                                 .time = now,

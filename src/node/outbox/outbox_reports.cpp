@@ -269,7 +269,6 @@ Duration Outbox::handle_store_status(const Status& status) {
     report_event(NodeEventKind::kStoreError, {}, "cannot report matches: " + status.get_message());
   }
   if (status.get_code() == StatusCode::kUnavailable) {
-    context_.last_store_failure_time = context_.get_now();
     retry_time_ = context_.get_now() + context_.draw_delay(kStoreRetryDelay);
     return 0s;
   }

@@ -10,9 +10,6 @@
 namespace tickwire {
 namespace {
 
-// In a larger cluster, a list asks the nodes only after a failure of the store.
-constexpr std::size_t kMaxSearchedNodeCount = 32;
-
 ControlResponse make_match_page(const Result<StoredMatches>& stored) {
   if (!stored.is_ok()) {
     return {stored.get_status()};
@@ -35,77 +32,90 @@ ControlResponse make_match_page(const Result<StoredMatches>& stored) {
 
 void MatchLister::list_matches(const ListMatchesRequest& request,
                                const OperationPointer& operation) {
-  const bool is_first_page = request.after_match_id.empty();
-  if (is_first_page && context_.nodes->get_nodes().size() <= kMaxSearchedNodeCount) {
-    add_unreported_matches(request, operation);
-  } else {
-    read_page(request, operation, is_first_page);
+  if (!request.after_match_id.empty()) {
+    read_page(request, operation);
+    return;
   }
+  next_callbacks_.emplace_back([=, this](const Status& status) {
+    if (status.is_ok()) {
+      read_page(request, operation);
+    } else {
+      operation->respond_or_retry([=, this] { list_matches(request, operation); }, {status});
+    }
+  });
+  start_search();
 }
 
-void MatchLister::read_page(const ListMatchesRequest& request, const OperationPointer& operation,
-                            bool may_lack_matches) {
-  context_.store.submit(
-      StoreListMatches{request.after_match_id, request.limit, request.filter,
-                       context_.last_heartbeat},
-      [=, this](const Result<StoredMatches>& stored) {
-        if (!stored.is_ok()) {
-          context_.last_store_failure_time = context_.get_now();
-        } else if (may_lack_matches && context_.last_store_failure_time > search_time_) {
-          add_unreported_matches(request, operation);
-          return;
-        }
-        operation->respond_or_retry([=, this] { list_matches(request, operation); },
-                                    make_match_page(stored));
-      });
+void MatchLister::read_page(const ListMatchesRequest& request, const OperationPointer& operation) {
+  context_.store.submit(StoreListMatches{request.after_match_id, request.limit, request.filter,
+                                         context_.last_heartbeat},
+                        [=, this](const Result<StoredMatches>& stored) {
+                          operation->respond_or_retry(
+                              [=, this] { list_matches(request, operation); },
+                              make_match_page(stored));
+                        });
 }
 
-void MatchLister::add_unreported_matches(const ListMatchesRequest& request,
-                                         const OperationPointer& operation) {
-  scatter_gather<Status>(
+void MatchLister::start_search() {
+  if (!current_callbacks_.empty() || next_callbacks_.empty()) {
+    return;
+  }
+  current_callbacks_.swap(next_callbacks_);
+  scatter_gather<std::monostate>(
       context_.nodes->get_nodes(),
-      [this](const auto& node, const Callback<Status>& respond) {
-        report_matches_of_node(resolve_control_plane(context_, *node), 0, respond);
+      [this](const auto& node, const Callback<std::monostate>& respond) {
+        fetch_records(resolve_control_plane(context_, *node), 0, respond);
       },
-      [=, this, start_time = context_.get_now()](const GatheredReplies<Status>& statuses) {
-        for (const std::optional<Status>& status : statuses) {
-          if (status && !status->is_ok()) {
-            operation->respond_or_retry([=, this] { list_matches(request, operation); }, {*status});
-            return;
-          }
-        }
-        search_time_ = std::max(search_time_, start_time);
-        read_page(request, operation, /*may_lack_matches=*/false);
-      });
+      [this](const auto& /*replies*/) { report_records(); });
 }
 
 // A silent node is no error, because each of its matches has a voter on another machine.
-void MatchLister::report_matches_of_node(const WorkerEndpoint& node, Incarnation after_incarnation,
-                                         const Callback<Status>& callback) {
-  context_.rpc.call(
-      node, ListUnreportedMatchesRequest{after_incarnation}, {kPeerCallTimeout},
-      [=, this](const Result<std::vector<PublishedRecord>>& records) {
-        if (!records.is_ok() || records->empty()) {
-          callback({});
-          return;
-        }
-        StoreReportMatches request;
-        for (const PublishedRecord& record : *records) {
-          request.reports.push_back(
-              {.match_id = record.match_id,
-               .revision = record.revision,
-               .record = record.config,
-               .creation_time = read_match_attributes(record.config).creation_time});
-        }
-        context_.store.submit(
-            std::move(request),
-            [=, this, has_more = records->size() == kMaxUnreportedMatchesPerResponse,
-             last_incarnation = records->back().config.incarnation](const auto& receipts) {
-              receipts.is_ok() && has_more
-                  ? report_matches_of_node(node, last_incarnation, callback)
-                  : callback(receipts.get_status());
-            });
-      });
+void MatchLister::fetch_records(const WorkerEndpoint& node, Incarnation after_incarnation,
+                                const Callback<std::monostate>& callback) {
+  context_.rpc.call(node, ListUnreportedMatchesRequest{after_incarnation}, {kPeerCallTimeout},
+                    [=, this](const Result<std::vector<PublishedRecord>>& records) {
+                      if (!records.is_ok()) {
+                        callback({});
+                        return;
+                      }
+                      for (const PublishedRecord& record : *records) {
+                        PublishedRecord& newest = unreported_records_[record.config.incarnation];
+                        if (record.supersedes(newest)) {
+                          newest = record;
+                        }
+                      }
+                      records->size() == kMaxUnreportedMatchesPerResponse
+                          ? fetch_records(node, records->back().config.incarnation, callback)
+                          : callback({});
+                    });
+}
+
+void MatchLister::report_records() {
+  StoreReportMatches request;
+  while (!unreported_records_.empty() && request.reports.size() < kMaxReportsPerRequest) {
+    const auto entry = unreported_records_.extract(unreported_records_.begin());
+    const PublishedRecord& record = entry.mapped();
+    request.reports.push_back(
+        {.match_id = record.match_id,
+         .revision = record.revision,
+         .record = record.config,
+         .creation_time = read_match_attributes(record.config).creation_time});
+  }
+  if (request.reports.empty()) {
+    finish_search({});
+    return;
+  }
+  context_.store.submit(std::move(request), [this](const auto& receipts) {
+    receipts.is_ok() ? report_records() : finish_search(receipts.get_status());
+  });
+}
+
+void MatchLister::finish_search(const Status& status) {
+  unreported_records_.clear();
+  for (const Callback<Status>& callback : std::exchange(current_callbacks_, {})) {
+    callback(status);
+  }
+  start_search();
 }
 
 }  // namespace tickwire

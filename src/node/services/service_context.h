@@ -35,7 +35,6 @@ struct ServiceContext {
   std::shared_ptr<const NodeList> nodes;
   // These two are set only for a control plane.
   ConfirmedHeartbeat last_heartbeat;
-  TimePoint last_store_failure_time = TimePoint::min();  // Of a heartbeat, a report or a list.
 };
 
 }  // namespace tickwire
