@@ -25,14 +25,9 @@ event beyond it. That loses confirmed commands if the match stays unresolved and
 beyond `saved_tick`, and fails once the match has resumed or finished.
 
 **Cost.** After a failure of the primary, the result can count events as saved that no client has seen: those of the last fsync, or up to
-0.5 s of ticks if the primary was cut off. They did happen in the match's only surviving history.
+0.5 s of ticks if the primary was cut off. They did happen in the match's only surviving history. Its clients are [told so](bugs/abort-hid-missing-events.md).
 
 ## What stays open
-
-**`match_aborted` without the value.** A standby that aborts a match delivers the events that it knows to be on two disks, and the result
-counts its last tick or two as saved too. If it delivered those, a client would have events that are on one disk. No delivery closes the gap
-anyway, since the failed replicas may have saved ticks that this standby never received. Only a separate disconnect reason can tell a client
-of that. It changes what every client gets after a double failure, and was not built.
 
 **`may_lack_events` after a power loss.** Compare two runs. In the first, all machines lose power at time T. In the second, their disks are
 copied at T, the match saves further events without reaching the store, the machines lose power, and the copies are restored. Every disk and the
@@ -42,6 +37,14 @@ too. Clearing it once every replica has uploaded gives the wrong answer that
 before each release could tell the runs apart, which would put the store or a hardware counter into every tick with an event.
 The premise is that the flag is promised for restored disks too, although the second run exceeds the tolerated losses. The argument covers only
 the loss of every node that saw the later ticks. An independent, model-run review agrees with it.
+
+Two ways to tell the runs apart were considered later. The store's `live_time` exposes a backup that is older than a report interval, but not a newer one, for
+which a cleared flag would be false. A file's inode and birth time expose a restore of files, but not one of a block device.
+
+**A drain's status 3 after a power loss.** The result counts the longest log as saved, and a backend may have read it. If that log's last events are on no other
+disk, a restore of the store needs this one, so status 0 would be false. The result cannot leave those events out, because it cannot tell that no primary released
+them. Only a copy to another node would free the disk, which is the replicated archive that the store replaced. The status is 0 once the backend has
+acknowledged, and for every other replica (`DrainAfterAPowerLossFailsOnlyWithEventsThatNoOtherDiskHas`).
 
 ## The checker
 

@@ -307,3 +307,7 @@
 - [After a failover, a client rejected valid deltas and needed a full snapshot](evicted-end-of-log.md)
 - [A full snapshot that took over 128 ticks was followed by full snapshots without end](transfer-outlasts-history.md)
 - [Reordering made snapshots undecodable on a lossless link](overtaken-snapshots.md)
+- [`match_aborted` hid that the last saved events were missing](abort-hid-missing-events.md)
+- [A cluster of over 32 nodes omitted a confirmed match from its list](large-cluster-list-omits-match.md)
+- [A row that was deleted by hand freed its match's id](deleted-row-frees-id.md)
+- [A restore right after an acknowledgement offered the result again](acknowledgement-unknown-to-holders.md)

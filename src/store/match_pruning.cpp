@@ -63,6 +63,9 @@ PruneProgress prune_matches(SqlTransaction& transaction, WallTime watermark, std
     progress.match_count += id->rows.size();
     deleted_ids.insert(match_id);
   }
+  // The trigger tickwire_deletion compares the deleted rows with the watermark.
+  transaction.enqueue("UPDATE tickwire_cluster SET prune_watermark = $1 WHERE prune_watermark < $1",
+                      watermark);
   query_in_parts(deleted_ids, [&](const std::string& condition, const auto& parameters) {
     transaction.enqueue_with("DELETE FROM tickwire_matches WHERE " + condition, parameters);
   });

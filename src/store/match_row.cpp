@@ -395,8 +395,10 @@ MatchLookup LockedMatch::get_lookup() const {
   match.is_unresolved &= !cluster_.hides_unresolved_matches();
   return {has_row() ? std::optional(std::move(match)) : std::nullopt,
           has_result ? merge_uploads(uploads_, row_.match.record).result : StoredResult{},
-          cluster_.is_recovering, cluster_.prune_watermark,
-          row_.match.is_acknowledged && row_.is_complete && !uploads_.empty()};
+          cluster_.is_recovering,
+          cluster_.prune_watermark,
+          row_.match.is_acknowledged && row_.is_complete && !uploads_.empty(),
+          row_.is_complete};
 }
 
 std::vector<StoredEvent> LockedMatch::read_events(const StoreReadEvents& request) {

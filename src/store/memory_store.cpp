@@ -61,9 +61,17 @@ void MemoryStore::restore_backup(const Bytes& backup) { connection_->deserialize
 
 void MemoryStore::clear() { restore_backup(empty_backup_); }
 
-void MemoryStore::delete_match(const std::string& match_id) {
+void MemoryStore::delete_match(const std::string& match_id, bool runs_trigger) {
   SqlTransaction transaction(*connection_);
+  const auto [mode, recovery_time] =
+      transaction
+          .execute<int, WallTime>("SELECT is_recovering, recovery_time FROM tickwire_cluster")
+          .at(0);
   transaction.enqueue("DELETE FROM tickwire_matches WHERE match_id = $1", match_id);
+  if (!runs_trigger) {
+    transaction.enqueue("UPDATE tickwire_cluster SET is_recovering = $1, recovery_time = $2", mode,
+                        recovery_time);
+  }
   const Status status = transaction.commit();
   check(status.is_ok(), status.get_message());
 }

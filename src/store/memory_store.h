@@ -37,8 +37,9 @@ class MemoryStore {
   void restore_backup(const Bytes& backup);
   // Replaces the database with an initialized, empty one.
   void clear();
-  // Deletes every row of `match_id`, as an operator's mistake would.
-  void delete_match(const std::string& match_id);
+  // Deletes every row of `match_id`. An operator's mistake runs the trigger that starts recovery
+  // mode. Without it, the loss resembles a rollback that is shorter than a heartbeat interval.
+  void delete_match(const std::string& match_id, bool runs_trigger = false);
   // While the database is full, a request that inserts or updates a row fails with kUnavailable.
   void set_full(bool is_full);
 

@@ -287,8 +287,6 @@ class RequestHandler {
     progress.has_more |= prune_feed_heads(transaction_, watermark, limit);
     transaction_.enqueue("DELETE FROM tickwire_nodes WHERE heartbeat_time <= $1",
                          cluster_.now - kNodeRetention);
-    transaction_.enqueue(
-        "UPDATE tickwire_cluster SET prune_watermark = $1 WHERE prune_watermark < $1", watermark);
     return {progress};
   }
 

@@ -196,6 +196,7 @@ struct MatchLookup {
   bool is_recovering = false;
   WallTime prune_watermark;         // Acknowledged matches that are older may have no row.
   bool has_obsolete_pages = false;  // See StoreDeletePages.
+  bool is_complete = false;         // See MatchReceipt.
 };
 
 // Here and below, the default `incarnation` is the one that owns the id.

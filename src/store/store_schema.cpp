@@ -81,6 +81,56 @@ constexpr std::array kPostgresqlStatements{
          SET (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 100000))",
 };
 
+// True unless the row {0} of tickwire_matches is prunable, or only reserves an id.
+constexpr const char* kIsUnexpectedDeletion = R"(
+    ({0}.revision > 0 OR {0}.result_revision > 0 OR {0}.phase IN ('ended', 'aborted')) AND
+    {0}.acknowledgement_time NOT BETWEEN 1 AND (SELECT prune_watermark FROM tickwire_cluster) - 1)";
+
+// Such a deletion starts automatic recovery mode in its own transaction, so that no request takes
+// the missing row for a free id. {0} is kAutomaticRecovery, and {1} is kIsUnexpectedDeletion.
+constexpr std::array kPostgresqlTriggers{
+    R"(CREATE FUNCTION tickwire_handle_deletion() RETURNS trigger LANGUAGE plpgsql
+         SET search_path FROM CURRENT AS $$ BEGIN
+           IF TG_OP = 'DELETE' THEN
+             IF NOT EXISTS (SELECT 1 FROM deleted_rows AS deleted WHERE {1}) THEN RETURN NULL; END IF;
+           END IF;
+           UPDATE tickwire_cluster SET is_recovering = coalesce(nullif(is_recovering, 0), {0}),
+             recovery_time = tickwire_now();
+           RETURN NULL;
+         END $$)",
+    R"(CREATE TRIGGER tickwire_deletion AFTER DELETE ON tickwire_matches
+         REFERENCING OLD TABLE AS deleted_rows EXECUTE FUNCTION tickwire_handle_deletion())",
+    R"(CREATE TRIGGER tickwire_truncation AFTER TRUNCATE ON tickwire_matches
+         EXECUTE FUNCTION tickwire_handle_deletion())",
+};
+// Other programs lack tickwire_now(). With one writer, it suffices to exceed the stored times.
+constexpr std::array kSqliteTriggers{
+    R"(CREATE TRIGGER tickwire_deletion AFTER DELETE ON tickwire_matches WHEN {1} BEGIN
+         UPDATE tickwire_cluster SET is_recovering = coalesce(nullif(is_recovering, 0), {0}),
+           recovery_time = 1 + max(recovery_time, coalesce(
+             (SELECT max(max(heartbeat_time, reconciliation_time)) FROM tickwire_nodes), 0));
+       END)",
+};
+
+// Adds the triggers to a store of this schema version that lacks them.
+void create_missing_triggers(SqlTransaction& transaction) {
+  const bool is_postgresql = transaction.get_dialect() == SqlDialect::kPostgresql;
+  if (!transaction
+           .execute(is_postgresql ? R"(SELECT 1 FROM pg_trigger WHERE tgname = 'tickwire_deletion'
+                                       AND tgrelid = 'tickwire_matches'::regclass)"
+                                  : "SELECT 1 FROM sqlite_master WHERE name = 'tickwire_deletion'")
+           .empty()) {
+    return;
+  }
+  using Statements = std::span<const char* const>;
+  const std::string condition =
+      fmt::format(fmt::runtime(kIsUnexpectedDeletion), is_postgresql ? "deleted" : "old");
+  for (const char* const statement :
+       is_postgresql ? Statements(kPostgresqlTriggers) : Statements(kSqliteTriggers)) {
+    transaction.execute(fmt::format(fmt::runtime(statement), int{kAutomaticRecovery}, condition));
+  }
+}
+
 // In a statement, {0} makes a column compare bytewise. {1} deletes a row with its parent, so that a
 // later match with the same id inherits nothing.
 void execute_schema_statements(SqlTransaction& transaction, SqlDialect dialect,
@@ -150,6 +200,7 @@ Status create_store_schema(SqlConnection& connection, const StoreIdentity& ident
                         identity.store_id == 0 ? default_id : identity.store_id);
   }
   read_cluster_row(transaction, identity);
+  create_missing_triggers(transaction);
   return transaction.commit();
 }
 

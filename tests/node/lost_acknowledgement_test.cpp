@@ -13,14 +13,15 @@ class LostAcknowledgementTest : public ResultTest {
     cluster->run_for(1s);
   }
 
-  // No holder's report shows it the acknowledgement.
+  // The acknowledging node fails after its commit, and no holder's report shows the commit.
   void acknowledge_result_and_clear_store() {
     cluster->get_store().set_interceptor([](int /*node_index*/, const StoreRequest& request) {
       return StoreRequestFault{.drops_request =
                                    std::holds_alternative<StoreReportMatches>(request)};
     });
     cluster->run_for(100ms);
-    acknowledge_result();
+    ASSERT_TRUE(get_store_data().execute(StoreAcknowledge{"m"}).is_ok());
+    cluster->run_for(1s);
     get_store_data().clear();
     cluster->get_store().set_interceptor({});
   }

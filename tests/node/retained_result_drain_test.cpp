@@ -46,6 +46,29 @@ TEST_F(UploadTest, HolderOfAnIncompleteResultReliesOnACopyWithTheSameEvents) {
   EXPECT_THAT(drain_node(get_node(match.standbys.at(0)), 3s), is_success());
 }
 
+// The result counts the longest log as saved, so a restore of the store would need that disk.
+TEST_F(UploadTest, DrainAfterAPowerLossFailsOnlyWithEventsThatNoOtherDiskHas) {
+  for (const bool is_primary_drained : {false, true}) {
+    start_cluster({.cluster = {.node_count = 3}});
+    MatchSpec spec = make_test_spec("m");
+    spec.parameters["event_interval_ticks"] = 1.0;
+    match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    cluster->run_for(1s);
+    for (const ReplicaEndpoint& standby : match.standbys) {
+      get_node(standby).set_conditions({.fsync_delay = 200ms});
+    }
+    cluster->run_for(500ms);
+    restart_cluster_after_power_loss();
+    cluster->run_for(10s);
+    if (is_primary_drained) {
+      EXPECT_THAT(drain_node(get_node(match.primary), kDrainTimeout + 1s), requires_disk());
+    } else {
+      EXPECT_THAT(drain_node(get_node(match.standbys.at(0)), 3s), is_success());
+      EXPECT_THAT(drain_node(get_node(match.primary), 5s, /*read_results=*/[] {}), is_success());
+    }
+  }
+}
+
 TEST_F(UploadTest, SlowVerificationsFinishADrain) {
   start_cluster({.cluster = {.node_count = 3}});
   for (int index = 0; index < 20; ++index) {

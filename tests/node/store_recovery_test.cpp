@@ -175,6 +175,40 @@ TEST_F(StoreRecoveryTest, HoldersRestoreAnAcknowledgementThatTheyHaveSeen) {
   EXPECT_THAT(get_error(GetResultRequest{"m"}), is_error(StatusCode::kNotFound, "acknowledged"));
 }
 
+TEST_F(StoreRecoveryTest, AcknowledgementSurvivesARestoreRightAfterItsResponse) {
+  start_nodes(4);
+  play_match_on_cluster();
+  end_match();
+  backup = create_backup();
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, find_uninvolved_node(match));
+  get_store_data().restore_backup(backup);
+  cluster->run_for(5s);
+  EXPECT_THAT(get_error(GetResultRequest{"m"}), is_error(StatusCode::kNotFound, "acknowledged"));
+}
+
+TEST_F(StoreRecoveryTest, DeletedRowFreesNeitherARunningNorAFinishedMatchsId) {
+  for (const bool is_finished : {false, true}) {
+    events.clear();
+    start_nodes(7);
+    match = create_match("m");
+    if (is_finished) {
+      call<AppliedTick>(EndMatchRequest{"m"}, get_node_index(match.primary));
+    }
+    cluster->run_for(20s);
+    drop_reports();
+    get_store_data().delete_match("m", /*runs_trigger=*/true);
+    for (int index = 0; index < 7; ++index) {
+      cluster->call_node(index, CreateMatchRequest{make_test_spec("m")});
+      EXPECT_NE(cluster->call_node(index, GetMatchRequest{"m"}).status.get_code(),
+                StatusCode::kNotFound);
+    }
+    EXPECT_EQ(count_events(NodeEventKind::kMatchStarted), 1);
+    cluster->get_store().set_interceptor({});
+    ASSERT_TRUE(cluster->run_until([&] { return !read_state().is_recovering; }, 30s));
+    EXPECT_EQ(read_record().incarnation, match.incarnation);
+  }
+}
+
 TEST_F(StoreRecoveryTest, RestoredRowOfAPrunedMatchDoesNotHideTheLaterMatch) {
   start_nodes(4);
   backup = create_backup_with_old_row();
@@ -223,6 +257,35 @@ TEST_F(StoreRecoveryTest, ListAfterAnOutageHasEveryConfirmedMatch) {
       return StoreRequestFault{.drops_request = node_index != 0};
     });
     EXPECT_THAT(call<MatchPage>(ListMatchesRequest{}).matches, SizeIs(3)) << node_count;
+  }
+}
+
+// The listing node itself has no failure of the store.
+TEST_F(StoreRecoveryTest, ListOfALargeClusterHasAMatchWhoseVotersLackTheStore) {
+  start_nodes(40);
+  int listing_index = -1;
+  cluster->get_store().set_interceptor([&](int node_index, const StoreRequest& request) {
+    return StoreRequestFault{.request_delay =
+                                 node_index != listing_index &&
+                                         std::holds_alternative<StoreReportMatches>(request)
+                                     ? 1s
+                                     : 0s};
+  });
+  listing_index = find_uninvolved_node(create_match(""));
+  EXPECT_THAT(call<MatchPage>(ListMatchesRequest{}, listing_index).matches, SizeIs(1));
+}
+
+TEST_F(StoreRecoveryTest, ListDoesNotShareASearchThatStartedBeforeItsRequest) {
+  start_nodes(40);
+  cluster->get_node(39).kill();  // Each search now lasts until its timeout.
+  cluster->get_store().set_interceptor([](int node_index, const StoreRequest& /*request*/) {
+    return StoreRequestFault{.drops_request = node_index != 0};
+  });
+  for (std::size_t match_count = 1; match_count <= 5; ++match_count) {
+    cluster->submit_request(0, ListMatchesRequest{}, [](const ControlResponse&) {});
+    cluster->run_for(5ms);
+    create_match("");
+    EXPECT_THAT(call<MatchPage>(ListMatchesRequest{}).matches, SizeIs(match_count));
   }
 }
 

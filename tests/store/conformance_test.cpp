@@ -352,6 +352,7 @@ TEST_P(StoreConformanceTest, PruningDeletesOnlyAcknowledgedMatchesAndBlocksTheir
   const MatchLookup lookup = call(StoreGetMatch{"a"});
   EXPECT_FALSE(lookup.match);
   EXPECT_GT(lookup.prune_watermark, record.end_time);
+  EXPECT_FALSE(lookup.is_recovering);
 }
 
 TEST_P(StoreConformanceTest, RecoveryModeRefusesNewIdsAndTracksTheNodes) {

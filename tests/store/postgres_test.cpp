@@ -80,6 +80,28 @@ class PostgresTest : public StoreTest {
   std::unique_ptr<StoreClient> client;
 };
 
+TEST_F(PostgresTest, DeletionOfAMatchStartsRecoveryModeAgain) {
+  start_store();
+  // As in a store that was initialized without the triggers.
+  query_first_member("DROP FUNCTION tickwire_handle_deletion CASCADE");
+  ASSERT_EQ(initialize_store(options).get_message(), "");
+  for (const std::string statement :
+       {"DELETE FROM tickwire_matches WHERE match_id = 'm'", "TRUNCATE tickwire_matches CASCADE"}) {
+    call(StoreRegisterMatch{"m", 1, running});
+    query_first_member("DELETE FROM tickwire_matches WHERE match_id = 'other'");
+    EXPECT_FALSE(call(StoreGetState()).is_recovering);
+    query_first_member(statement);
+    EXPECT_THAT(get_error(options, StoreRegisterMatch{"m", 1, running}), HasSubstr("recovery"));
+    const StoreState state = call(StoreGetState());
+    EXPECT_TRUE(state.is_recovery_automatic);
+
+    report_match({"m", 1, running});
+    query_first_member(statement);
+    EXPECT_TRUE(call(StoreSetRecoveryMode{false, state.recovery_time}).is_recovering);
+    call(StoreSetRecoveryMode{false});
+  }
+}
+
 TEST_F(PostgresTest, VisibleButUnreplicatedCommitConfirmsNothing) {
   start_store({.member_count = 3,
                .promotes_automatically = false,

@@ -46,6 +46,14 @@ Outbox::Outbox(ServiceContext& context, VoterRegistry& registry)
       });
   context_.rpc.serve<VerifyRetainedResultRequest>(
       std::bind_front(&Outbox::verify_retained_result, this));
+  context_.rpc.serve<RecordAcknowledgementRequest>(
+      [this](const auto& request, const auto& respond) {
+        const auto entry = entries_.find(request.incarnation);
+        if (entry != entries_.end()) {
+          entry->second.is_acknowledged = true;
+        }
+        respond(entry != entries_.end());
+      });
   context_.rpc.serve<ListUnreportedMatchesRequest>(
       [this](const auto& request, const auto& respond) {
         respond(list_unreported_matches(request.after_incarnation));

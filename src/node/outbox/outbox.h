@@ -60,12 +60,12 @@ class Outbox {
     bool needs_content = false;  // The next report must describe the files.
     bool has_outcome_file = false;
     bool is_reported = false;
-    // These three are from the last receipt. Only the acknowledgement of a whole result counts.
+    // These two are from the last receipt.
     bool has_row = false;
     bool owns_id = true;
-    bool is_acknowledged = false;
-    bool is_repeated = false;  // By `repeat_all_reports`, and not confirmed since.
-    bool is_busy = false;      // A step below is in progress, and `schedule_` omits the entry.
+    bool is_acknowledged = false;  // Only that of a complete result counts, which is final.
+    bool is_repeated = false;      // By `repeat_all_reports`, and not confirmed since.
+    bool is_busy = false;          // A step below is in progress, and `schedule_` omits the entry.
 
     [[nodiscard]] Incarnation get_incarnation() const { return record.config.incarnation; }
     // The files are of an interrupted creation. A report would take the match id.

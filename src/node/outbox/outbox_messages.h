@@ -48,6 +48,16 @@ struct VerifyRetainedResultRequest {
   TICKWIRE_FIELDS(incarnation, copies)
 };
 
+// To a control plane, once the store has confirmed the acknowledgement of a complete result. The
+// response is true if the node retains the match, and so repeats that after a restore of the store.
+struct RecordAcknowledgementRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kRecordAcknowledgement;
+  using Response = bool;
+
+  Incarnation incarnation = 0;
+  TICKWIRE_FIELDS(incarnation)
+};
+
 inline constexpr std::size_t kMaxUnreportedMatchesPerResponse = 32;
 
 // To a control plane. The response has its matches with a generated id for which the store has

@@ -75,7 +75,7 @@ void Outbox::end_automatic_recovery(const Result<StoreState>& state) {
 
 void Outbox::record_row_state(Entry& entry, const MatchReceipt& receipt) {
   entry.has_row = receipt.has_row;
-  entry.is_acknowledged = receipt.is_acknowledged && receipt.is_complete;
+  entry.is_acknowledged |= receipt.is_acknowledged && receipt.is_complete;
   if (std::exchange(entry.owns_id, receipt.owns_id) != receipt.owns_id) {
     context_.messages.handle_message(IdOwnership{entry.get_incarnation(), receipt.owns_id});
   }

@@ -2,7 +2,11 @@
 
 #include <fmt/ranges.h>
 
+#include "node/outbox/outbox_messages.h"
 #include "node/services/event_page.h"
+#include "node/services/node_list.h"
+#include "node/services/scatter_gather.h"
+#include "node/voting/quorum_probe.h"
 
 namespace tickwire {
 namespace {
@@ -171,6 +175,45 @@ void delete_obsolete_pages(ServiceContext& context, const StoreDeletePages& requ
   });
 }
 
+// A restore of the store can lose the acknowledgement, which only the result's holders can repeat.
+// Calls `callback` once one of them knows of it, or none has answered in time.
+void notify_holders(ServiceContext& context, const MatchConfig& record,
+                    const std::function<void()>& callback) {
+  std::vector<WorkerEndpoint> holders;
+  for (const ReplicaEndpoint& member : get_members(record)) {
+    if (const NodeRecord* const node = context.nodes->find_node(member.worker.node)) {
+      holders.push_back(resolve_control_plane(context, *node));
+    }
+  }
+  scatter_gather<Result<bool>>(
+      holders,
+      [&](const WorkerEndpoint& holder, const auto& respond) {
+        context.rpc.call(holder, RecordAcknowledgementRequest{record.incarnation},
+                         {kPeerCallTimeout}, respond);
+      },
+      [callback](const auto& /*replies*/) { callback(); },
+      [](const Result<bool>& is_retained) { return is_retained.is_ok() && *is_retained; });
+}
+
+void acknowledge_result(ServiceContext& context, const StoreAcknowledge& request,
+                        const Callback<ControlResponse>& respond) {
+  context.store.submit(request, [&context, request, respond](const Result<MatchLookup>& lookup) {
+    if (!lookup.is_ok() || !lookup->match) {
+      respond(
+          {lookup.is_ok() ? check_readability(request.match_id, *lookup) : lookup.get_status()});
+      return;
+    }
+    if (lookup->has_obsolete_pages) {
+      delete_obsolete_pages(context, {request.match_id, lookup->match->record.incarnation});
+    }
+    if (lookup->is_complete) {
+      notify_holders(context, lookup->match->record, [respond] { respond({}); });
+    } else {
+      respond({});
+    }
+  });
+}
+
 }  // namespace
 
 MatchSummary summarize_row(const StoredMatch& row) {
@@ -225,17 +268,10 @@ void serve_result_request(ServiceContext& context, const ControlRequest& request
   } else if (const auto* const events = std::get_if<ReadEventsRequest>(&request)) {
     read_events(context, *events, row.record.incarnation, operation->is_internal_read(), respond);
   } else if (const auto* const acknowledgement = std::get_if<AcknowledgeResultRequest>(&request)) {
-    context.store.submit(StoreAcknowledge{match_id, row.record.incarnation,
-                                          acknowledgement->result_revision, !row.record.is_final()},
-                         [&context, match_id, respond](const Result<MatchLookup>& lookup) {
-                           if (lookup.is_ok() && lookup->has_obsolete_pages) {
-                             delete_obsolete_pages(context,
-                                                   {match_id, lookup->match->record.incarnation});
-                           }
-                           respond(ControlResponse{lookup.is_ok() && !lookup->match
-                                                       ? check_readability(match_id, *lookup)
-                                                       : lookup.get_status()});
-                         });
+    acknowledge_result(context,
+                       {match_id, row.record.incarnation, acknowledgement->result_revision,
+                        !row.record.is_final()},
+                       respond);
   } else {
     respond_to_read(context, *match.lookup, std::get<GetResultRequest>(request).is_read_only,
                     kHasUnreadResult, make_result_response(row, *match.lookup), respond);

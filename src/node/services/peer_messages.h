@@ -51,6 +51,7 @@ enum class RpcMethod : std::uint8_t {
   kReadArchivedHistory = 111,
   kVerifyRetainedResult = 112,
   kListUnreportedMatches = 113,
+  kRecordAcknowledgement = 114,
   kServeRequest = 120,
   kListSegments = 140,
   kReadSegmentPart = 141,
