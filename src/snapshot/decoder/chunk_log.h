@@ -32,9 +32,9 @@ struct ChunkLog {
 
   std::vector<Boundary> boundaries;  // Oldest first.
   Bytes bytes;                       // Each chunk after its size.
-  // For each object that a chunk added: its index, and then its public columns in record order.
+  // For each object that a chunk added: its public columns in record order, and then its index.
   std::vector<std::int32_t> additions;
-  // For each object of ChunkModel::updated: its index, and then the residuals of its record.
+  // For each object that the last chunk updated by one tick: its index, and then its residuals.
   std::vector<std::int32_t> residuals;
   RecordFormats formats;
   std::vector<RecordTable> tables;

@@ -32,10 +32,11 @@ class ChunkReader {
       advance_objects(type, age_, target_.view);
     }
     const MaskSpan added = std::span(added_).first(plan_.block_count);
-    read_members(ChunkModel::kAdditions, get_all_indices(plan_), added);
+    std::ranges::fill(added, 0);
+    read_members(log_.model.additions, get_all_indices(plan_),
+                 [this](std::size_t index) { set_bit(added_, index); });
     if (age_ != 0) {
-      read_removals(added);
-      read_updates();
+      read_updates(read_changes(added));
     }
     for_each_bit(added, [&](std::size_t index) { read_addition(index); });
     std::ranges::transform(alive_, added, alive_.begin(), std::bit_or());
@@ -69,10 +70,12 @@ class ChunkReader {
     } else if (log_.boundaries.size() == 1) {
       return false;
     }
+    const Word previous_age = log_.model.age;
     if (reader_.read_flag(log_.model.is_age_changed)) {
       log_.model.age = reader_.read_number(kMaxBaselineAge);
     }
     age_ = log_.model.age;
+    has_follow_ups_ = age_ == 1 && previous_age == 1;
     const Tick remaining_ticks = target_.view.get_tick() - log_.boundaries.back().tick;
     end_tick_ = log_.boundaries.back().tick + age_;
     return age_ <= remaining_ticks && (age_ != 0 || !target_.notes.has_baseline);
@@ -123,43 +126,50 @@ class ChunkReader {
     }
   }
 
-  // Leaves the kept objects in the view.
-  void read_removals(ConstMaskSpan added) {
-    const MaskSpan members = std::span(members_).first(alive_.size());
+  // Leaves the kept objects in the view, and returns the exceptions.
+  MaskSpan read_changes(ConstMaskSpan added) {
+    const MaskSpan previous = std::span(previous_).first(alive_.size());
+    const MaskSpan exceptions = std::span(exceptions_).first(alive_.size());
     for (std::size_t block = 0; block < alive_.size(); ++block) {
-      alive_[block] &= ~added[block];
+      previous[block] = alive_[block] &= ~added[block];
+      exceptions[block] = 0;
     }
-    read_members(ChunkModel::kRemovals, alive_, members);
-    std::ranges::transform(alive_, members, alive_.begin(), std::bit_xor());
-    for_each_bit(members, [&](std::size_t index) {
+    read_members(log_.model.changes, previous, [this](std::size_t index) {
       const TypePlan& type = plan_.get_type_at(index);
-      remove_object(type, index - type.range.first_index,
-                    reader_.read_flag(log_.model.types[type.id.index].is_despawned));
+      const unsigned change = reader_.read_symbol(log_.model.types[type.id.index].changes);
+      if (change == kException) {
+        set_bit(exceptions_, index);
+      } else if (change <= kDespawn) {
+        remove_object(type, index - type.range.first_index, change == kDespawn);
+      } else {
+        reader_.fail();
+      }
     });
+    return exceptions;
   }
 
-  void read_updates() {
-    const MaskSpan updated = log_.model.updated;
-    const MaskSpan members = std::span(members_).first(alive_.size());
-    const MaskSpan candidates = std::span(candidates_).first(alive_.size());
-    for (std::size_t block = 0; block < alive_.size(); ++block) {
-      candidates[block] =
-          alive_[block] & std::exchange(updated[block], 0) & (age_ == 1 ? ~std::uint64_t{0} : 0);
-    }
-    read_members(ChunkModel::kFollowUps, candidates, members);
-    for_each_bit(members, [&](std::size_t index) {
-      read_update(index, RecordClass::kFollowUp,
-                  &target_.scratch.previous_residuals[target_.scratch.residual_offsets[index]]);
-    });
-    std::ranges::transform(candidates, alive_, candidates.begin(), std::bit_xor());
-    read_members(ChunkModel::select_update_kind(age_), candidates, members);
+  // Overwrites `exceptions`.
+  void read_updates(MaskSpan exceptions) {
+    ChunkModel& model = log_.model;
     const MaskSpan landed = std::span(landed_).first(alive_.size());
     select_landed_objects(plan_, log_.formats, log_.floors, target_.view, nullptr, landed);
+    const MaskSpan updated = exceptions;
     for (std::size_t block = 0; block < alive_.size(); ++block) {
-      members[block] ^= candidates[block] & landed[block];
+      const bool repeats =
+          (model.repeating_types >> plan_.layout->block_types[block].index & 1) != 0;
+      updated[block] ^= alive_[block] & (landed[block] | (repeats ? model.updated[block] : 0));
     }
-    for_each_bit(members,
-                 [&](std::size_t index) { read_update(index, RecordClass::kChained, nullptr); });
+    const ChunkScratch& scratch = target_.scratch;
+    for_each_bit(updated, [&](std::size_t index) {
+      if (has_follow_ups_ && test_bit(model.updated, index)) {
+        read_update(index, RecordClass::kFollowUp,
+                    &scratch.previous_residuals[scratch.residual_offsets[index]]);
+      } else {
+        read_update(index, RecordClass::kChained, nullptr);
+      }
+    });
+    model.record_updates(plan_, alive_, updated);
+    std::ranges::copy(updated, model.updated.begin());
   }
 
   void read_update(std::size_t index, RecordClass record_class, const std::int32_t* previous) {
@@ -171,7 +181,6 @@ class ChunkReader {
     }
     records_.apply_update(type, record_class, age_, index - type.range.first_index, previous);
     if (age_ == 1) {
-      set_bit(log_.model.updated, index);
       log_.residuals.push_back(static_cast<std::int32_t>(index));
       for (std::size_t value = 0; value < value_count; ++value) {
         log_.residuals.push_back(records_.get_residual(value));
@@ -192,14 +201,15 @@ class ChunkReader {
     }
   }
 
-  void read_members(ChunkModel::SubsetKind kind, ConstMaskSpan set, MaskSpan members) {
+  void read_members(SubsetModel& model, ConstMaskSpan set, const MemberVisitor& visit) {
     const double start = count_bits();
-    read_subset(reader_, plan_, log_.model.subsets[kind], std::max<Word>(age_, 1), set, members);
+    read_subset(reader_, plan_, model, std::max<Word>(age_, 1), set, visit);
     add_usage(&BitUsage::index_bits, start);
   }
 
   void remove_object(const TypePlan& type, std::size_t slot, bool is_despawned) {
     const std::size_t index = type.range.first_index + slot;
+    alive_[index / 64] ^= std::uint64_t{1} << (index % 64);
     const std::uint16_t generation =
         std::exchange(WorldAccess::get_generations(target_.view)[index], 0);
     if (!is_despawned) {
@@ -217,21 +227,27 @@ class ChunkReader {
     ChunkModel::TypeModel& model = log_.model.types[type.id.index];
     LifetimeChanges& notes = target_.notes;
     notes.departed.reset(index);
-    const bool is_new = age_ != 0 && reader_.read_flag(model.is_new);
+    std::uint16_t& generation = WorldAccess::get_generations(target_.view)[index];
+    const bool replaces = generation != 0;
+    const unsigned kind =
+        age_ != 0 ? reader_.read_symbol(model.additions[replaces ? 1 : 0]) : unsigned{kEntry};
+    const bool is_new = replaces || kind >= kAbsoluteSpawn;
+    const bool is_anchored = is_new && (kind & kIsAnchored) != 0;
+    const bool is_recent = !is_new && kind == kRecentEntry;
     Word spawn_age = is_new && age_ > 1 ? reader_.read_bits(get_spawn_age_bits(age_)) : 0;
-    const bool is_anchored = is_new && reader_.read_flag(model.is_anchored);
-    const bool is_recent = !is_new && age_ != 0 && reader_.read_flag(model.is_recent);
     spawn_age += is_recent ? age_ + reader_.read_number(kMaxBaselineAge) : 0;
     if (is_new || is_recent) {
       notes.spawned.set(index);
       notes.spawn_ages[index] = static_cast<std::uint8_t>(
           std::min<Tick>(target_.view.get_tick() - end_tick_ + spawn_age, UINT8_MAX));
     }
-    std::uint16_t& generation = WorldAccess::get_generations(target_.view)[index];
-    const bool is_successor =
-        is_new && generation != 0 && reader_.read_flag(model.generations.is_successor);
-    generation = is_successor ? static_cast<std::uint16_t>(generation + 1)
-                              : model.generations.read_generation(reader_);
+    if (replaces && (kind & kHasGeneration) == 0) {
+      ++generation;
+    } else if (age_ == 0 && reader_.read_flag(log_.model.is_at_centre)) {
+      generation = model.generations.centre;
+    } else {
+      generation = model.generations.read_generation(reader_);
+    }
     if (generation == 0 || slot >= type.range.capacity) {
       reader_.fail();
     }
@@ -241,11 +257,11 @@ class ChunkReader {
       records_.apply_absolute(type, slot);
     }
     if (age_ != 0) {
-      log_.additions.push_back(static_cast<std::int32_t>(index));
       for (const std::uint8_t column : type.public_columns) {
         log_.additions.push_back(
             static_cast<std::int32_t>(type.get_word(target_.view, column, slot)));
       }
+      log_.additions.push_back(static_cast<std::int32_t>(index));
     }
   }
 
@@ -267,10 +283,11 @@ class ChunkReader {
   RangeReader reader_;
   RecordReader records_;
   Word age_ = 0;
+  bool has_follow_ups_ = false;
   Tick end_tick_ = 0;
   std::array<std::uint64_t, kMaxBlockCount> added_;
-  std::array<std::uint64_t, kMaxBlockCount> members_;
-  std::array<std::uint64_t, kMaxBlockCount> candidates_;
+  std::array<std::uint64_t, kMaxBlockCount> previous_;
+  std::array<std::uint64_t, kMaxBlockCount> exceptions_;
   std::array<std::uint64_t, kMaxBlockCount> landed_;
 };
 

@@ -10,22 +10,22 @@ namespace tickwire {
 namespace {
 
 // Removes the objects that chunks have added since `baseline` from `mask`, and calls
-// `visit(type, slot, age, values)` with the last addition of each, the newest chunk first.
+// `visit(type, slot, age, values)` with the last addition of each, the newest first.
 template <class Visitor>
 void remove_additions(const PayloadTarget& target, Tick baseline, MaskSpan mask, Visitor visit) {
   const std::span boundaries = target.log.find_boundaries(baseline);
   for (std::size_t position = boundaries.size() - 1; position > 0; --position) {
     const auto age = static_cast<Word>(target.view.get_tick() - boundaries[position].tick);
-    const std::int32_t* entry = target.log.additions.data() + boundaries[position - 1].addition_end;
-    const std::int32_t* end = target.log.additions.data() + boundaries[position].addition_end;
-    while (entry != end) {
-      const auto index = static_cast<std::size_t>(*entry++);
+    const std::int32_t* first = target.log.additions.data() + boundaries[position - 1].addition_end;
+    const std::int32_t* entry = target.log.additions.data() + boundaries[position].addition_end;
+    while (entry != first) {
+      const auto index = static_cast<std::size_t>(*--entry);
       const TypePlan& type = target.plan.get_type_at(index);
+      entry -= type.public_columns.size();
       if (test_bit(mask, index)) {
         mask[index / 64] ^= std::uint64_t{1} << (index % 64);
         visit(type, index - type.range.first_index, age, entry);
       }
-      entry += type.public_columns.size();
     }
   }
 }
@@ -122,7 +122,8 @@ void read_direct_subset(RangeReader& reader, const CodecPlan& plan, MaskSpan obj
         !is_empty(get_blocks(objects, type.range)) && reader.read_bits(1) != 0;
   }
   std::array<std::uint64_t, kMaxBlockCount> listed;
-  read_explicit_subset(reader, plan, objects, std::span(listed).first(objects.size()));
+  std::fill_n(listed.begin(), objects.size(), 0);
+  read_explicit_subset(reader, plan, objects, [&](std::size_t index) { set_bit(listed, index); });
   for (std::size_t block = 0; block < objects.size(); ++block) {
     objects[block] =
         listed[block] ^ (is_inverted[plan.layout->block_types[block].index] ? objects[block] : 0);

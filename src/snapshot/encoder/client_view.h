@@ -31,8 +31,8 @@ struct ChunkPlan {
 
 // An object with direct columns that a chunk after the baseline has added.
 struct RecentAddition {
-  std::uint16_t index = 0;
-  std::uint16_t age = 0;  // Of the end of that chunk; at least 1.
+  std::uint16_t index;
+  std::uint16_t age;  // Of the end of that chunk; at least 1.
 };
 
 struct ViewLists {

@@ -145,6 +145,7 @@ struct SnapshotEncoder::State {
       }
       set_direct_columns(type, selected);
       ++division.version;
+      division.change_tick = history.get_newest_world().get_tick();
       tables.discard_update_tables(type);
       description.clear();
       for (const TypePlan& other : history.get_plan().types) {

@@ -52,13 +52,12 @@ void extend_stream(const PayloadRequest& request, WriterScratch& scratch) {
   if (view.stream_chunk.age != 0) {
     stream.format_version = request.division.version;
     stream.append_chunk(request.world.get_tick(),
-                        write_chunk(request, view.stream_chunk, stream.context,
-                                    view.has_payload && !view.is_standalone, scratch.chunk),
-                        view.stream_chunk.additions.select(request.lists.additions));
+                        write_chunk(request, view.stream_chunk, stream.context, stream.log,
+                                    view.has_payload && !view.is_standalone, scratch.chunk));
   } else if (!view.has_payload) {
     return;
   } else if (stream.get_boundaries().empty()) {
-    stream.append_chunk(request.world.get_tick(), {}, {});
+    stream.append_chunk(request.world.get_tick(), {});
   }
   stream.set_visible(view.visible);
 }
@@ -73,8 +72,9 @@ void write_payload(const PayloadRequest& request, ByteSpan direct_section, Write
   if (view.is_standalone) {
     view.stream->mark_standalone();
     writer.write_varint(0);
+    scratch.standalone_log.clear();
     writer.write_sized_bytes(write_chunk(request, view.standalone_chunk, scratch.standalone_context,
-                                         true, scratch.chunk));
+                                         scratch.standalone_log, true, scratch.chunk));
   } else {
     constexpr std::size_t kUsualHeaderBytes = kChecksumBits / 8 + 4;
     write_window(request, kUsualHeaderBytes + viewer_section.size() + direct_section.size(),
@@ -83,6 +83,9 @@ void write_payload(const PayloadRequest& request, ByteSpan direct_section, Write
   writer.write_bytes(viewer_section);
   writer.write_bytes(direct_section);
   request.options.size = output.size() - request.options.offset;
+  // These arrive while the next direct section is written.
+  prefetch_bytes(output.data() + output.size(),
+                 std::min(output.capacity() - output.size(), request.options.size));
 }
 
 }  // namespace
@@ -92,32 +95,20 @@ void write_payloads(std::span<const PayloadRequest> requests, WriterScratch& scr
   // With two loops, the code and the branch history of each stay in the processor's caches.
   requests.front().view.stream->prefetch_for_write();
   for (const PayloadRequest& request : requests) {
-    if (&request != &requests.back()) {
-      (&request)[1].view.stream->prefetch_for_write();
+    const auto remaining = std::span(&request + 1, requests.data() + requests.size());
+    if (remaining.size() > 1) {
+      prefetch_object(*remaining[1].view.stream);
+    }
+    if (!remaining.empty()) {
+      remaining[0].view.stream->prefetch_for_write();
     }
     extend_stream(request, scratch);
     request.options.offset = request.options.size = 0;
   }
-  while (!requests.empty()) {
-    if (!requests.front().view.has_payload) {
-      requests = requests.subspan(1);
-      continue;
-    }
-    const std::span group =
-        requests.first(requests.size() > 1 && requests[1].view.has_payload ? 2 : 1);
-    requests = requests.subspan(group.size());
-    // These arrive while the direct sections are written.
-    constexpr std::size_t kUsualPayloadBytes = 1024;
-    prefetch_bytes(output.data() + output.size(),
-                   std::min(output.capacity() - output.size(), group.size() * kUsualPayloadBytes));
-    for (const PayloadRequest& request : group) {
-      request.view.stream->prefetch_window();
-    }
-    const DirectSections sections = write_direct_sections(group, scratch.direct_sections);
-    for (std::size_t index = 0; index < group.size(); ++index) {
-      write_payload(group[index], sections[index], scratch, output);
-    }
-  }
+  const auto handle_section = [&](const PayloadRequest& request, ByteSpan section) {
+    write_payload(request, section, scratch, output);
+  };
+  write_direct_sections(requests, scratch.direct_sections, std::cref(handle_section));
 }
 
 }  // namespace tickwire

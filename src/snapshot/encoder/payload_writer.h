@@ -2,14 +2,16 @@
 #pragma once
 
 #include "snapshot/encoder/chunk_writer.h"
+#include "snapshot/encoder/direct_writer.h"
 
 namespace tickwire {
 
 // Memory that writing reuses.
 struct WriterScratch {
   UninitializedBuffer<std::byte> chunk;
-  std::array<UninitializedBuffer<std::byte>, kMaxGroupSize> direct_sections;
+  DirectBuffers direct_sections;
   ChunkContext standalone_context;
+  MembershipLog standalone_log;
 };
 
 // Appends the tick to the stream of each view, and its payload to `output`.

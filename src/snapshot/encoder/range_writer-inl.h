@@ -8,6 +8,7 @@
 
 #include <hwy/highway.h>
 
+#include "snapshot/encoder/record_packer.h"
 #include "snapshot/format/range_coder.h"
 
 // Highway requires LZCNT for these targets, but does not enable it. Every such processor has MOVBE.
@@ -26,8 +27,22 @@ class RangeWriter {
   explicit RangeWriter(std::byte* output) : begin_(output), position_(output) {}
 
   // Requires `interval.width >= kMinIntervalWidth`.
-  HWY_INLINE void write_interval(Interval interval) {
-    narrow_range(scale_range(interval.low), scale_range(interval.width));
+  HWY_INLINE void write_interval(const Interval& interval) {
+    const std::uint64_t range = scale_range(interval.width);
+    narrow_range(scale_range(interval.low), range);
+  }
+
+  // `record` is an entry of RecordSet::intervals.
+  HWY_INLINE void write_record(const Interval& record, const Piece* pieces) {
+    const Interval* last = &record;
+    if (record.width == 0) [[unlikely]] {
+      const Piece* piece = pieces + record.low;
+      for (; piece->next != 0; piece = pieces + piece->next) {
+        write_interval(piece->interval);
+      }
+      last = &piece->interval;
+    }
+    write_interval(*last);
   }
 
   // Writes the symbol that has `[first, first + count)` of `2^bit_count` units, up to 2^48.
@@ -53,6 +68,20 @@ class RangeWriter {
     model.record_value(value);
   }
 
+  HWY_INLINE void write_symbol(unsigned symbol, SymbolModel& model) {
+    const SymbolModel old_model = model;
+    model.record_value(symbol);
+    write_units(old_model.get_start(symbol), old_model.get_count(symbol), SymbolModel::kUnitBits);
+  }
+
+  // An exponential-Golomb code that is a single symbol. Requires `order <= 16`.
+  HWY_INLINE void write_short_number(std::uint16_t value, unsigned order) {
+    const std::uint64_t biased = value + (std::uint64_t{1} << order);
+    const unsigned unused_bits =
+        kMaxShortCodeBits + 1 + order - 2 * static_cast<unsigned>(std::bit_width(biased));
+    write_units(biased << unused_bits, std::uint64_t{1} << unused_bits, kMaxShortCodeBits);
+  }
+
   // An exponential-Golomb code.
   HWY_INLINE void write_number(std::uint32_t value) {
     const std::uint64_t biased = std::uint64_t{value} + 1;
@@ -72,28 +101,39 @@ class RangeWriter {
   }
 
  private:
-  // GCC 12 makes twice as many instructions of the portable forms of these two.
-  [[nodiscard]] HWY_INLINE std::uint64_t scale_range(std::uint64_t fraction) const {
+  // GCC 12 makes twice as many instructions of the portable forms of these three.
+  [[nodiscard]] HWY_INLINE std::uint64_t scale_range(const std::uint64_t& fraction) const {
 #if TICKWIRE_HAS_BMI2
     std::uint64_t high = 0;
-    asm("mulx %2, %0, %0" : "=r"(high) : "d"(range_), "rm"(fraction));
+    asm("mulx %2, %0, %0" : "=r"(high) : "d"(range_), "m"(fraction));
     return high;
 #else
     return multiply_high(range_, fraction);
 #endif
   }
 
+  // Returns the bits of the leading zero bytes of `range`.
+  HWY_INLINE static std::uint64_t count_shift(std::uint64_t range) {
+#if TICKWIRE_HAS_BMI2
+    std::uint64_t shift = 0;
+    asm("lzcnt %1, %0\n\tand $56, %k0" : "=r"(shift) : "r"(range) : "cc");
+    return shift;
+#else
+    return static_cast<std::uint64_t>(__builtin_clzll(range)) & 56;
+#endif
+  }
+
   HWY_INLINE void add_to_low(std::uint64_t offset) {
-    auto* byte = reinterpret_cast<std::uint8_t*>(position_) - 1;
+    auto* const end = reinterpret_cast<std::uint8_t*>(position_);
 #if TICKWIRE_HAS_BMI2
     bool has_carry = false;
-    asm("add %3, %0\n\tadcb $0, %1" : "+&r"(low_), "+m"(*byte), "=@ccc"(has_carry) : "r"(offset));
+    asm("add %3, %0\n\tadcb $0, %1" : "+&r"(low_), "+m"(end[-1]), "=@ccc"(has_carry) : "r"(offset));
 #else
     const std::uint8_t carry = __builtin_add_overflow(low_, offset, &low_) ? 1 : 0;
-    const bool has_carry = __builtin_add_overflow(*byte, carry, byte);
+    const bool has_carry = __builtin_add_overflow(end[-1], carry, &end[-1]);
 #endif
     if (HWY_UNLIKELY(has_carry)) {
-      while (++*--byte == 0) {
+      for (std::uint8_t* byte = end - 2; ++*byte == 0; --byte) {
       }
     }
   }
@@ -102,10 +142,10 @@ class RangeWriter {
     add_to_low(offset);
     const std::uint64_t bytes = __builtin_bswap64(low_);
     std::memcpy(position_, &bytes, sizeof bytes);
-    const auto shift = static_cast<std::uint64_t>(__builtin_clzll(range)) & 56;
-    position_ += shift / 8;
+    const std::uint64_t shift = count_shift(range);
     low_ <<= shift;
     range_ = range << shift;
+    position_ += shift / 8;
   }
 
   std::byte* begin_;

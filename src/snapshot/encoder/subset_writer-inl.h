@@ -42,67 +42,76 @@ HWY_INLINE void compute_block_ranks(ConstMaskSpan set, std::uint16_t* ranks) {
 #endif
 }
 
+// The rank of each word of a set, and of its end: the number of bits in the words before it.
+using BlockRanks = std::array<std::uint16_t, kMaxBlockCount + 1 + kMaskPadding>;
+
+inline constexpr BlockRanks kIndexRanks = [] {
+  BlockRanks ranks{};
+  for (std::size_t block = 0; block < ranks.size(); ++block) {
+    ranks[block] = static_cast<std::uint16_t>(64 * block);
+  }
+  return ranks;
+}();
+
+// Lays the objects of a set out on the line, and writes the gaps between its members.
 class SubsetWriter {
  public:
-  // `members` lists a subset of `set`, in ascending order. The arguments must outlive the writer,
-  // and kMaskPadding readable words must follow `set`.
-  HWY_INLINE SubsetWriter(const CodecPlan& plan, ConstMaskSpan set, Indices members)
+  // `members` lists a subset of the set of `block_ranks`, in ascending order. The arguments must
+  // outlive the writer.
+  HWY_INLINE SubsetWriter(const CodecPlan& plan, const BlockRanks& block_ranks, Indices members)
       : type_count_(plan.first_blocks.size() - 1),
         first_blocks_(plan.first_blocks.data()),
         block_types_(plan.layout->block_types.data()),
-        set_(set.data()),
-        members_(members) {
-    compute_block_ranks(set, block_ranks_.data());
-    object_count_ = block_ranks_[set.size()];
-  }
+        block_ranks_(block_ranks.data()),
+        members_(members) {}
 
-  HWY_INLINE void write_subset(RangeWriter& writer, SubsetModel& model, std::uint32_t tick_count) {
-    if (object_count_ == 0) {
+  // `get_rank(index)` counts the objects of the set before a member. `visit(writer, index, type)`
+  // is called after the gap of each.
+  template <class GetRank, class Visitor>
+  HWY_INLINE void write_subset(RangeWriter& writer, SubsetModel& model, std::uint32_t tick_count,
+                               GetRank get_rank, Visitor visit) {
+    if (block_ranks_[first_blocks_[type_count_]] == 0) {
       return;
     }
     SubsetModel::TypeModel* const types = model.types.data();
-    std::uint64_t expected_sum = 0;
-    place_types([&](std::size_t type, std::uint32_t object_count) HWY_ATTR {
-      expected_sum += std::uint64_t{types[type].density} * object_count;
-      types[type].object_tick_count += object_count * tick_count;
-      return types[type].get_weight(tick_count);
-    });
-    // Only a count that is four standard deviations from the expected one is examined.
-    const auto expected_count =
-        static_cast<std::int64_t>(expected_sum * tick_count >> kDensityBits);
+    const auto apply_model = [&](std::uint32_t ticks) HWY_ATTR {
+      place_types([=](std::size_t type, std::uint32_t object_count) HWY_ATTR {
+        types[type].object_tick_count += object_count * ticks;
+        return ticks == 1 ? types[type].weight : types[type].get_weight(ticks);
+      });
+    };
+    tick_count == 1 ? apply_model(1) : apply_model(tick_count);
+    // A bit of the line has ln 2 members, or fewer in a dense subset. Only a count that is four
+    // standard deviations from that is examined.
+    const auto expected_count = static_cast<std::int64_t>(line_end_ * 11 / 16 >> kWeightBits);
     const std::int64_t excess = std::ssize(members_) - expected_count;
-    const bool is_explicit = excess * excess > 16 * expected_count + 8 && are_weights_costly();
-    writer.write_flag(is_explicit, kExplicitWeightsProbability);
-    if (is_explicit) [[unlikely]] {
+    bool is_sample = true;
+    if (excess * excess > 16 * expected_count + 8 && are_weights_costly()) [[unlikely]] {
+      writer.write_flag(true, kExplicitWeightsProbability);
       write_weights(writer);
-      // The model may skip this sample, or discard the earlier ones.
-      for (std::size_t type = 0; type < type_count_; ++type) {
-        types[type].object_tick_count -= count_objects(type) * tick_count;
-      }
+      is_sample = start_explicit_sample(model, tick_count);
+    } else {
+      writer.write_flag(false, kExplicitWeightsProbability);
+      model.start_sample(/*is_explicit=*/false);
     }
-    if (!model.start_sample(is_explicit)) [[unlikely]] {
-      write_members(writer, [](std::size_t) {});
-      return;
+    write_members(writer, get_rank,
+                  [=](RangeWriter& output, std::size_t index, std::size_t type) HWY_ATTR {
+                    ++types[type].member_count;
+                    visit(output, index, type);
+                  });
+    if (is_sample) {
+      model.finish_sample();
     }
-    for (std::size_t type = 0; is_explicit && type < type_count_; ++type) {
-      types[type].object_tick_count += count_objects(type) * tick_count;
-    }
-    write_members(writer, [=](std::size_t type) { ++types[type].member_count; });
-    model.finish_sample();
   }
 
-  void write_explicit_subset(RangeWriter& writer) {
+  template <class GetRank>
+  HWY_INLINE void write_explicit_subset(RangeWriter& writer, GetRank get_rank) {
     write_weights(writer);
-    write_members(writer, [](std::size_t) {});
+    write_members(writer, get_rank, [](RangeWriter&, std::size_t, std::size_t) {});
   }
 
  private:
   using TypeCounts = std::array<std::uint32_t, kMaxTypeCount>;
-
-  struct Segment {
-    std::uint64_t origin;  // Where rank 0 would be if all objects had this weight, modulo 2^64.
-    std::uint64_t weight;
-  };
 
   [[nodiscard]] std::uint32_t count_objects(std::size_t type) const {
     return block_ranks_[first_blocks_[type + 1]] - block_ranks_[first_blocks_[type]];
@@ -118,16 +127,20 @@ class SubsetWriter {
 
   template <class GetWeight>
   HWY_INLINE void place_types(GetWeight get_weight) {
-    std::uint64_t position = 0;
-    std::uint32_t rank = 0;
-    for (std::size_t type = 0; type < type_count_; ++type) {
-      const std::uint32_t object_count = block_ranks_[first_blocks_[type + 1]] - rank;
-      const std::uint64_t weight = get_weight(type, object_count);
-      segments_[type] = {position - rank * weight, weight};
-      position += object_count * weight;
-      rank += object_count;
+    const std::uint16_t* const first_blocks = first_blocks_;
+    const std::uint16_t* const block_ranks = block_ranks_;
+    std::uint64_t origin = 0;
+    std::uint64_t weight = 0;
+    std::uint64_t rank = 0;
+    for (std::size_t type = 0, type_count = type_count_; type < type_count; ++type) {
+      const std::uint64_t end_rank = block_ranks[first_blocks[type + 1]];
+      const std::uint64_t next_weight =
+          get_weight(type, static_cast<std::uint32_t>(end_rank - rank));
+      origins_[type] = origin += rank * (weight - next_weight);
+      weights_[type] = weight = next_weight;
+      rank = end_rank;
     }
-    line_end_ = position;
+    line_end_ = origin + rank * weight;
   }
 
   static unsigned select_level(std::uint32_t member_count, std::uint32_t object_count) {
@@ -151,13 +164,31 @@ class SubsetWriter {
                     ? 0
                     : static_cast<float>(member_count) * std::log2(1 - std::exp2(-bits)));
       };
-      saved_bits += count_bits(segments_[type].weight) - (object_count != 0 ? 1.0F : 0);
+      saved_bits += count_bits(weights_[type]) - (object_count != 0 ? 1.0F : 0);
       if (member_count != 0) {
         saved_bits -= kWeightLevelBits +
                       count_bits(get_level_weight(select_level(member_count, object_count)));
       }
     }
     return saved_bits > 0;
+  }
+
+  // The model may skip this sample, or discard the earlier ones. It has the counts of the objects
+  // already, and gets those of the members afterwards in any case.
+  HWY_NOINLINE bool start_explicit_sample(SubsetModel& model, std::uint32_t tick_count) const {
+    for (std::size_t type = 0; type < type_count_; ++type) {
+      model.types[type].object_tick_count -= count_objects(type) * tick_count;
+    }
+    const bool is_sample = model.start_sample(/*is_explicit=*/true);
+    const TypeCounts member_counts = count_members();
+    for (std::size_t type = 0; type < type_count_; ++type) {
+      if (is_sample) {
+        model.types[type].object_tick_count += count_objects(type) * tick_count;
+      } else {
+        model.types[type].member_count -= member_counts[type];
+      }
+    }
+    return is_sample;
   }
 
   HWY_NOINLINE void write_weights(RangeWriter& writer) {
@@ -176,48 +207,62 @@ class SubsetWriter {
   }
 
   // Works on a copy of the writer, which stays in registers.
-  template <class CountMember>
-  HWY_INLINE void write_members(RangeWriter& output, CountMember count_member) const {
+  template <class GetRank, class Visitor>
+  HWY_INLINE void write_members(RangeWriter& output, GetRank get_rank, Visitor visit) const {
+    constexpr auto kStep = static_cast<std::int64_t>(kMaxGap);
     RangeWriter writer = output;
     const TypeId* const block_types = block_types_;
-    const std::uint64_t* const set = set_;
-    std::uint64_t position = 0;
+    std::uint64_t limit = kMaxGap;  // The position of the next split.
     for (const std::size_t index : members_) {
       const std::size_t type = block_types[index / 64].index;
-      const auto [origin, weight] = segments_[type];
-      const std::uint64_t rank =
-          block_ranks_[index / 64] +
-          static_cast<std::uint32_t>(std::popcount(set[index / 64] & make_low_mask(index % 64)));
-      const std::uint64_t start = origin + rank * weight;
-      std::uint64_t gap = start - std::exchange(position, start + weight);
-      std::uint64_t end = gap + weight;
-      if (HWY_UNLIKELY(end > kMaxGap)) {
-        for (; gap >= kMaxGap; gap -= kMaxGap) {
-          writer.write_units(0, count_tail_units(kMaxGap), kGapUnitBits);
+      const std::uint64_t weight = weights_[type];
+      const std::uint64_t start = origins_[type] + get_rank(index) * weight;
+      auto headroom = static_cast<std::int64_t>(limit - start);
+      std::int64_t end_headroom = headroom - static_cast<std::int64_t>(weight);
+      limit = start + weight + kMaxGap;
+      if (HWY_UNLIKELY(end_headroom < 0)) {
+        for (; headroom <= 0; headroom += kStep) {
+          writer.write_units(0, count_tail_units(0), kGapUnitBits);
         }
-        end = std::min(gap + weight, kMaxGap);
+        end_headroom = std::max<std::int64_t>(headroom - static_cast<std::int64_t>(weight), 0);
       }
-      const std::uint64_t first_unit = count_tail_units(end);
-      writer.write_units(first_unit, count_tail_units(gap) - first_unit, kGapUnitBits);
-      count_member(type);
+      const std::uint64_t first_unit = count_tail_units(end_headroom);
+      writer.write_units(first_unit, count_tail_units(headroom) - first_unit, kGapUnitBits);
+      visit(writer, index, type);
     }
-    std::uint64_t rest = line_end_ - position;
-    for (; HWY_UNLIKELY(rest > kMaxGap); rest -= kMaxGap) {
-      writer.write_units(0, count_tail_units(kMaxGap), kGapUnitBits);
+    auto headroom = static_cast<std::int64_t>(limit - line_end_);
+    for (; HWY_UNLIKELY(headroom < 0); headroom += kStep) {
+      writer.write_units(0, count_tail_units(0), kGapUnitBits);
     }
-    writer.write_units(0, count_tail_units(rest), kGapUnitBits);
+    writer.write_units(0, count_tail_units(headroom), kGapUnitBits);
     output = writer;
   }
 
   const std::size_t type_count_;
   const std::uint16_t* const first_blocks_;
   const TypeId* const block_types_;
-  const std::uint64_t* const set_;
+  const std::uint16_t* const block_ranks_;
   const Indices members_;
-  std::uint32_t object_count_;
   std::uint64_t line_end_;
-  std::array<Segment, kMaxTypeCount> segments_;
-  std::array<std::uint16_t, kMaxBlockCount + 1 + kMaskPadding> block_ranks_;
+  // By type. An origin is where rank 0 would be if all objects had this weight, modulo 2^64.
+  std::array<std::uint64_t, kMaxTypeCount> origins_;
+  std::array<std::uint64_t, kMaxTypeCount> weights_;
+};
+
+// A set of objects, with the rank of each.
+struct RankedMask {
+  // Call it after `bits` has changed.
+  HWY_INLINE void compute_ranks(std::size_t block_count) {
+    compute_block_ranks({bits.data(), block_count}, block_ranks.data());
+  }
+  [[nodiscard]] HWY_INLINE std::uint64_t get_rank(std::size_t index) const {
+    // The shift leaves the object's own bit, and those below it.
+    return block_ranks[index / 64] - std::uint64_t{1} +
+           static_cast<std::uint64_t>(std::popcount(bits[index / 64] << (~index % 64)));
+  }
+
+  MaskBuffer bits;
+  BlockRanks block_ranks;
 };
 
 }  // namespace tickwire::HWY_NAMESPACE

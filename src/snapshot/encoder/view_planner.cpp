@@ -32,32 +32,49 @@ ListRange list_additions(ConstMaskSpan visible, const std::uint64_t* kept,
   return {output.size() - indices.size(), output.size()};
 }
 
-// Removes the additions of the chunks that follow `boundaries.front()` from `kept`. Appends those
-// of `direct_objects` to `output`: the last of each object, and the newest chunk first.
-void remove_additions(std::span<const ViewerStream::Boundary> boundaries, Indices additions,
-                      Tick tick, const std::uint64_t* direct_objects, std::uint64_t* kept,
+// Sets `view.kept`. `additions` are those since the baseline, and `replaced` has its spawns and
+// despawns. Appends the last addition of each direct object to `output`, the newest first.
+void remove_additions(const ClientView& view, std::span<const MembershipLog::Addition> additions,
+                      const std::uint64_t* replaced, const ColumnDivision& division, Tick tick,
                       std::vector<RecentAddition>& output) {
-  // One loop over all chunks has fewer unpredictable branches.
-  std::array<std::uint32_t, kMaxObjectCount + 1> positions;
-  std::size_t count = 0;
-  for (auto position = static_cast<std::uint32_t>(additions.size()); position-- > 0;) {
-    const std::size_t index = additions[position];
-    const std::uint64_t word = kept[index / 64];
-    kept[index / 64] = word & ~(std::uint64_t{1} << (index % 64));
-    positions[count] = position;
-    count += (word & direct_objects[index / 64]) >> (index % 64) & 1;
-  }
-  auto boundary = boundaries.rbegin();
-  for (std::size_t first = 0, end = 0; first < count; first = end, ++boundary) {
-    const std::uint32_t chunk_start = boundary[1].addition_end - boundaries.front().addition_end;
-    while (end < count && positions[end] >= chunk_start) {
-      ++end;
+  using Addition = MembershipLog::Addition;
+  // Most are chained spawns, which need no visit unless their type may have become direct.
+  const UnsignedTag tag;
+  const UnsignedVector skipped_bits = broadcast(
+      std::bit_cast<Word>(Addition{.is_chained_spawn = division.change_tick + view.age <= tick}));
+  constexpr std::size_t kBatchSize = 256;
+  std::uint64_t* const kept = view.kept.data();
+  const std::uint64_t* const direct_objects = division.direct_objects.data();
+  combine_masks(
+      view.kept.size(), kept, [](MaskVector bits) HWY_ATTR { return bits; },
+      view.stream_chunk.kept.data());
+  while (!additions.empty()) {
+    const std::span batch = additions.last(std::min(additions.size(), kBatchSize));
+    additions = additions.first(additions.size() - batch.size());
+    std::array<std::int32_t, kBatchSize + kListPadding> selected;
+    std::size_t count = 0;
+    for (std::size_t first = 0; first < batch.size(); first += hn::Lanes(tag)) {
+      const UnsignedVector entries =
+          load_words(reinterpret_cast<const std::int32_t*>(&batch[first]));
+      const std::uint64_t bits =
+          to_bits(tag, (entries & skipped_bits) == hn::Zero(tag)) &
+          make_low_mask(static_cast<unsigned>(std::min(batch.size() - first, hn::Lanes(tag))));
+      store_words(compress_lanes(entries, bits), &selected[count]);
+      count += static_cast<std::size_t>(std::popcount(bits));
     }
-    const auto age = static_cast<std::uint16_t>(tick - boundary->tick);
-    for (std::size_t entry = end; entry-- > first;) {
-      output.push_back({additions[positions[entry]], age});
+    std::array<RecentAddition, kBatchSize> recent;
+    RecentAddition* end = recent.data();
+    while (count-- > 0) {
+      const auto addition = std::bit_cast<Addition>(selected[count]);
+      const std::size_t index = addition.index;
+      const std::uint64_t word = kept[index / 64];
+      kept[index / 64] = word & ~(std::uint64_t{1} << (index % 64));
+      *end = {addition.index, static_cast<std::uint8_t>(tick - addition.tick)};
+      end += (word & direct_objects[index / 64]) >> (index % 64) & 1;
     }
+    output.insert(output.end(), recent.data(), end);
   }
+  subtract_masks(view.kept.size(), kept, replaced, kept);
 }
 
 }  // namespace tickwire::HWY_NAMESPACE
@@ -138,7 +155,7 @@ void ViewPlanner::plan_view(ClientView& view, const SnapshotRequest& request, Ch
     if (request.acknowledged && !view.stream->find_boundaries(*request.acknowledged).empty()) {
       view.stream->seen.clear();
     }
-    find_recent_additions(view, lists);
+    find_recent_additions(view, window, lists);
   }
 }
 
@@ -206,7 +223,7 @@ void ViewPlanner::plan_stream_chunk(ClientView& view, ChangeWindow& window,
   view.stream->remove_seen_objects(window.get_replaced(chunk.age));
   chunk.restarts =
       boundaries.back().is_standalone || view.stream->format_version != division_.version;
-  if (!chunk.restarts && chunk.age == 1) {
+  if (!chunk.restarts && chunk.age == 1 && view.stream->context.model.age == 1) {
     chunk.updated = std::span(view.stream->context.model.updated).first(view.visible.size());
   }
   chunk.previous = view.stream->get_visible();
@@ -243,15 +260,15 @@ void ViewPlanner::plan_standalone_chunk(ClientView& view, ChangeWindow& window, 
       HWY_DYNAMIC_DISPATCH(list_additions)(view.visible, chunk.kept.data(), lists.additions);
 }
 
-void ViewPlanner::find_recent_additions(ClientView& view, ViewLists& lists) const {
+void ViewPlanner::find_recent_additions(ClientView& view, const ChangeWindow& window,
+                                        ViewLists& lists) const {
   const Tick tick = history_.get_newest_world().get_tick();
-  const std::span boundaries = view.stream->find_boundaries(tick - view.age);
-  std::copy_n(view.stream_chunk.kept.data(), view.kept.size(), view.kept.data());
+  const ViewerStream::Boundary& baseline = view.stream->find_boundaries(tick - view.age).front();
   std::vector<RecentAddition>& output = lists.recent_additions;
   const std::size_t first = output.size();
   HWY_DYNAMIC_DISPATCH(remove_additions)
-  (boundaries, view.stream->get_additions(boundaries.front()), tick,
-   division_.direct_objects.data(), view.kept.data(), output);
+  (view, view.stream->log.additions.get_values_from(baseline.addition_end),
+   window.get_replaced(view.age).data(), division_, tick, output);
   view.recent_additions = {first, output.size()};
 }
 

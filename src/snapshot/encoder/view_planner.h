@@ -16,6 +16,7 @@ struct ColumnDivision {
 
   RecordFormats formats;
   std::uint32_t version = 0;
+  Tick change_tick = 0;  // When `version` last changed.
   // When a direct column last became chained. A client may lack its values at an earlier boundary,
   // so no chunk of a stream may start there.
   Tick demotion_tick = 0;
@@ -46,7 +47,7 @@ class ViewPlanner {
   [[nodiscard]] bool is_window_costly(const ClientView& view, const SnapshotRequest& request) const;
   void plan_stream_chunk(ClientView& view, ChangeWindow& window, ViewLists& lists) const;
   void plan_standalone_chunk(ClientView& view, ChangeWindow& window, ViewLists& lists);
-  void find_recent_additions(ClientView& view, ViewLists& lists) const;
+  void find_recent_additions(ClientView& view, const ChangeWindow& window, ViewLists& lists) const;
 
   const TickHistory& history_;
   const ColumnDivision& division_;

@@ -21,16 +21,9 @@ void ChunkContext::compare_table_versions(const AdaptiveTables& tables) {
   }
 }
 
-ViewerStream::ViewerStream() {
-  constexpr std::size_t kUsualChunkCount = 32;
-  departures.reserve(4 * kUsualChunkCount);
-  boundaries_.reserve(kUsualChunkCount);
-  bytes_.reserve(64 * kUsualChunkCount);
-  additions_.reserve(8 * kUsualChunkCount);
-}
-
 std::span<const ViewerStream::Boundary> ViewerStream::find_boundaries(Tick tick) const {
-  return {std::ranges::find(boundaries_, tick, &Boundary::tick), boundaries_.end()};
+  const std::span boundaries = get_boundaries();
+  return {std::ranges::find(boundaries, tick, &Boundary::tick), boundaries.end()};
 }
 
 void ViewerStream::set_visible(ConstMaskSpan visible) {
@@ -39,27 +32,28 @@ void ViewerStream::set_visible(ConstMaskSpan visible) {
 }
 
 void ViewerStream::discard_before(Tick tick) {
-  if (boundaries_.empty()) {
+  const std::span boundaries = get_boundaries();
+  if (boundaries.empty()) {
     return;
   }
-  const auto first = std::find_if(boundaries_.begin(), boundaries_.end() - 1,
-                                  [&](const Boundary& boundary) { return boundary.tick >= tick; });
-  boundaries_.erase(boundaries_.begin(), first);
-  // The lists are read from their ends, so what is obsolete can stay until it is the larger part.
-  const auto byte_count = std::ssize(get_bytes_after(boundaries_.front()));
-  if (std::ssize(bytes_) > 2 * byte_count) {
-    bytes_.erase(bytes_.begin(), bytes_.end() - byte_count);
-    additions_.erase(additions_.begin(),
-                     additions_.end() - std::ssize(get_additions(boundaries_.front())));
-  }
+  const auto first =
+      std::ranges::find_if(boundaries.begin(), boundaries.end() - 1,
+                           [&](const Boundary& boundary) { return boundary.tick >= tick; });
+  boundaries_.discard_before(boundaries_.get_end_position() -
+                             static_cast<std::uint32_t>(boundaries.end() - first));
+  bytes_.discard_before(first->byte_end);
+  log.additions.discard_before(first->addition_end);
+  log.departures.discard_before(first->departure_end);
 }
 
 void ViewerStream::record_seen_objects(ConstMaskSpan replaced) {
   const ConstMaskSpan visible = get_visible();
   seen.resize(visible.size());
   std::ranges::transform(seen, visible, seen.begin(), std::bit_or());
-  for (const Departure departure : departures) {
-    set_bit(seen, departure.index);
+  for (const auto [index, is_despawned] : log.departures.get_values()) {
+    if (is_despawned == 0) {
+      set_bit(seen, index);
+    }
   }
   remove_seen_objects(replaced);
 }
@@ -71,51 +65,39 @@ void ViewerStream::remove_seen_objects(ConstMaskSpan replaced) {
 }
 
 void ViewerStream::clear() {
-  departures.clear();
   boundaries_.clear();
   bytes_.clear();
-  additions_.clear();
+  log.clear();
 }
 
-void ViewerStream::append_chunk(Tick tick, ByteSpan chunk, Indices additions) {
-  if (boundaries_.empty()) {
-    boundaries_.push_back({tick});
-    return;
+void ViewerStream::append_chunk(Tick tick, ByteSpan chunk) {
+  if (!get_boundaries().empty()) {
+    std::byte* const output = bytes_.reserve_values(kMaxVarintBytes + chunk.size());
+    bytes_.commit_values(
+        std::copy_n(chunk.data(), chunk.size(), store_varint(chunk.size(), output)));
   }
-  const std::size_t old_size = bytes_.size();
-  ByteWriter(bytes_).write_sized_bytes(chunk);
-  additions_.insert(additions_.end(), additions.begin(), additions.end());
-  const Boundary previous = boundaries_.back();
-  boundaries_.push_back({tick,
-                         previous.byte_end + static_cast<std::uint32_t>(bytes_.size() - old_size),
-                         previous.addition_end + static_cast<std::uint32_t>(additions.size())});
+  boundaries_.append_value({tick, bytes_.get_end_position(), log.additions.get_end_position(),
+                            log.departures.get_end_position()});
 }
 
-void ViewerStream::prefetch_window() const {
-  if (!boundaries_.empty()) {
-    prefetch_elements(get_bytes_after(boundaries_.front()));
-  }
-}
+void ViewerStream::prefetch_window() const { prefetch_elements(bytes_.get_values()); }
 
 void ViewerStream::prefetch_for_write() const {
-  constexpr std::size_t kUsualChunkBytes = 96;
-  prefetch_bytes(bytes_.data() + bytes_.size(),
-                 std::min(bytes_.capacity() - bytes_.size(), kUsualChunkBytes));
-  prefetch_end(additions_);
+  const ByteSpan bytes = bytes_.get_values();
+  prefetch_bytes(bytes.data() + bytes.size(), kCacheLineBytes);
+  prefetch_elements(context.model.updated);
+  prefetch_elements(visible_);
   prefetch_elements(context.model.types);
-  for (const SubsetModel& subset :
-       std::span(context.model.subsets).first(ChunkModel::kLongUpdates)) {
-    prefetch_elements(subset.types);
-  }
-  prefetch_elements(departures);
+  prefetch_elements(context.model.additions.types);
+  prefetch_elements(context.model.changes.types);
+  prefetch_elements(log.departures.get_values());
 }
 
 void ViewerStream::prefetch_for_plan() const {
   prefetch_elements(std::span(visible_).first(visible_.size() - kMaskPadding));
   prefetch_elements(context.model.updated);
-  prefetch_elements(boundaries_);
-  constexpr std::size_t kUsualAdditionCount = 96;
-  prefetch_elements(std::span(additions_).last(std::min(additions_.size(), kUsualAdditionCount)));
+  prefetch_elements(get_boundaries());
+  prefetch_elements(log.additions.get_values());
 }
 
 }  // namespace tickwire

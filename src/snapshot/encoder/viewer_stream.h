@@ -4,6 +4,7 @@
 #include "snapshot/encoder/adaptive_tables.h"
 #include "snapshot/format/payload_format.h"
 #include "snapshot/kernels/scratch_memory.h"
+#include "snapshot/kernels/sliding_buffer.h"
 
 namespace tickwire {
 
@@ -26,9 +27,27 @@ struct ChunkContext {
   std::array<std::uint64_t, kTablesPerType> stale_types;
 };
 
-struct Departure {
-  std::uint16_t index = 0;
-  std::uint16_t tick = 0;  // Of the first view without the object, modulo 2^16.
+// The objects that some chunks have added, and those that have left the view in them.
+struct MembershipLog {
+  struct Addition {
+    std::uint16_t index = 0;
+    std::uint8_t tick = 0;  // Of the end of its chunk, modulo 2^8.
+    // A spawn of a type without direct columns. ChangeWindow::get_replaced has all that matters.
+    bool is_chained_spawn = false;
+  };
+
+  struct Departure {
+    std::uint16_t index = 0;
+    std::uint16_t is_despawned = 0;
+  };
+
+  void clear() {
+    additions.clear();
+    departures.clear();
+  }
+
+  SlidingBuffer<Addition> additions{256};
+  SlidingBuffer<Departure> departures{128};
 };
 
 class ViewerStream {
@@ -36,26 +55,23 @@ class ViewerStream {
   // A tick that was encoded for the viewer. A chunk leads to it from the previous boundary.
   struct Boundary {
     Tick tick = 0;
-    // The totals of all chunks up to this one, modulo 2^32.
+    // The end of its chunk in each SlidingBuffer.
     std::uint32_t byte_end = 0;
     std::uint32_t addition_end = 0;
+    std::uint32_t departure_end = 0;
     // A client may have got this view without the earlier chunks, so the next chunk restarts.
     bool is_standalone = false;
   };
 
-  ViewerStream();
-
   // Oldest first. Empty before the viewer's first snapshot.
-  [[nodiscard]] std::span<const Boundary> get_boundaries() const { return boundaries_; }
+  [[nodiscard]] std::span<const Boundary> get_boundaries() const {
+    return boundaries_.get_values();
+  }
   // Returns the boundaries from `tick` on, or none if it is not one.
   [[nodiscard]] std::span<const Boundary> find_boundaries(Tick tick) const;
   // Returns the chunks that follow `boundary`, each after its size.
   [[nodiscard]] ByteSpan get_bytes_after(const Boundary& boundary) const {
-    return std::span(bytes_).last(boundaries_.back().byte_end - boundary.byte_end);
-  }
-  // Returns the indices of the objects that the chunks after `boundary` added.
-  [[nodiscard]] Indices get_additions(const Boundary& boundary) const {
-    return std::span(additions_).last(boundaries_.back().addition_end - boundary.addition_end);
+    return bytes_.get_values_from(boundary.byte_end);
   }
 
   // The objects of the view at the newest boundary. kMaskPadding readable words follow.
@@ -72,9 +88,9 @@ class ViewerStream {
   void remove_seen_objects(ConstMaskSpan replaced);
   // Removes all boundaries.
   void clear();
-  // `chunk` and `additions` are ignored if there is no boundary yet.
-  void append_chunk(Tick tick, ByteSpan chunk, Indices additions);
-  void mark_standalone() { boundaries_.back().is_standalone = true; }
+  // `log` must have the chunk's objects. `chunk` is ignored if there is no boundary yet.
+  void append_chunk(Tick tick, ByteSpan chunk);
+  void mark_standalone() { boundaries_.get_values().back().is_standalone = true; }
   // These prefetch what planning reads, what writing a chunk accesses in addition, and the chunks.
   void prefetch_for_plan() const;
   void prefetch_for_write() const;
@@ -85,14 +101,12 @@ class ViewerStream {
   Tick join_tick = 0;                // See SnapshotRequest.
   std::uint32_t format_version = 0;  // At the last restart.
   ChunkContext context;
-  // The live objects that have left the view since the oldest boundary.
-  std::vector<Departure> departures;
+  MembershipLog log;  // Of the chunks after the oldest boundary.
 
  private:
   std::vector<std::uint64_t> visible_ = std::vector<std::uint64_t>(kMaskPadding);
-  std::vector<Boundary> boundaries_;
-  Bytes bytes_;
-  std::vector<std::uint16_t> additions_;
+  SlidingBuffer<Boundary> boundaries_{32};
+  SlidingBuffer<std::byte> bytes_{3072};
 };
 
 }  // namespace tickwire

@@ -21,65 +21,85 @@ inline constexpr std::uint32_t kTableProbability = make_probability(64);
 // The generations of a type's objects are close to each other, and grow during a match.
 struct GenerationModel {
   std::uint16_t read_generation(RangeReader& reader) {
-    if (reader.read_flag(is_at_centre)) {
-      return centre;
-    }
-    const std::uint64_t high_bits = reader.read_number(UINT16_MAX);
-    const auto difference = static_cast<std::int16_t>(
-        decode_zigzag((high_bits << get_order() | reader.read_bits(get_order())) + 1));
+    const auto difference =
+        static_cast<std::int16_t>(decode_zigzag(reader.read_short_number(get_order())));
     const auto generation = static_cast<std::uint16_t>(centre + difference);
     record_difference(difference);
     return generation;
   }
 
-  [[nodiscard]] unsigned get_order() const { return std::bit_width(spread / 8U); }
+  [[nodiscard]] unsigned get_order() const { return std::bit_width(spread / 8U | 1) - 1; }
 
   void record_difference(std::int16_t difference) {
-    const bool is_first = centre == 0;
-    centre = static_cast<std::uint16_t>(centre + (is_first ? difference : difference / 2));
-    spread += (is_first ? 0 : std::abs(difference)) - spread / 8;
+    if (centre == 0) [[unlikely]] {
+      centre = static_cast<std::uint16_t>(difference);
+      return;
+    }
+    centre = static_cast<std::uint16_t>(centre + ((difference + 1) >> 1));
+    spread += static_cast<std::uint16_t>(encode_zigzag(difference)) - spread / 8;
   }
 
-  std::uint32_t spread = 0;  // Eight times the mean magnitude of the differences.
+  std::uint32_t spread = 0;  // Eight times the mean of the differences' zigzag codes.
   std::uint16_t centre = 0;
-  FlagModel is_at_centre;
-  FlagModel is_successor;  // Of the object that the previous view has at the same index.
 };
+
+// Why a chunk lists an object of the previous view.
+enum ObjectChange : std::uint8_t {
+  kException,  // It has an update although none is predicted, or the reverse.
+  kExit,
+  kDespawn,
+};
+
+// The kind of an addition at an index that is free in the previous view.
+enum AdditionKind : std::uint8_t {
+  kEntry,
+  kRecentEntry,  // It counts as spawned for a client whose previous view is older.
+  kAbsoluteSpawn,
+  kAnchoredSpawn,
+};
+
+// The kind of an addition at any other index, which is a spawn, is a sum of these.
+inline constexpr unsigned kIsAnchored = kAnchoredSpawn - kAbsoluteSpawn;
+inline constexpr unsigned kHasGeneration = kAbsoluteSpawn;  // Otherwise it is the next one.
 
 // What both sides learn from the chunks of a stream, since the last one with the restart flag.
 struct ChunkModel {
-  // Updates over several ticks have no follow-ups, and so other densities.
-  enum SubsetKind : std::uint8_t { kAdditions, kRemovals, kFollowUps, kUpdates, kLongUpdates };
-
   struct TypeModel {
-    FlagModel is_despawned;
-    FlagModel is_new;
-    FlagModel is_recent;
-    FlagModel is_anchored;
+    SymbolModel changes;
+    std::array<SymbolModel, 2> additions;  // By whether the previous view has the index.
     GenerationModel generations;
   };
 
-  static SubsetKind select_update_kind(std::size_t chunk_age) {
-    return chunk_age == 1 ? kUpdates : kLongUpdates;
-  }
+  void reset(std::size_t type_count, std::size_t block_count);
 
-  void reset(std::size_t type_count, std::size_t block_count) {
-    age = 1;
-    is_age_changed = is_skipped = has_late_despawn = {};
-    types.assign(type_count, {});
-    for (SubsetModel& subset : subsets) {
-      subset.reset(type_count);
+  // Call it for each chunk that has a previous view, before `updated` is replaced with
+  // `new_updated`. `kept` has the objects that are in both views.
+  void record_updates(const CodecPlan& plan, ConstMaskSpan kept, ConstMaskSpan new_updated) {
+    ++chunk_count;
+    if (chunk_count % kSampleInterval == 0 || chunk_count < kSampleInterval) [[unlikely]] {
+      sample_repeats(plan, kept, new_updated);
     }
-    updated.assign(block_count, 0);
   }
 
   std::uint32_t age = 1;  // Of the previous chunk.
   FlagModel is_age_changed;
   FlagModel is_skipped;  // The tick had no snapshot.
   FlagModel has_late_despawn;
+  FlagModel is_at_centre;  // In a chunk without a previous view: the generation is not sent.
+  std::uint32_t chunk_count = 0;
+  // A bit for each type in which an object of `updated` is predicted to have an update again.
+  std::uint64_t repeating_types = 0;
   std::vector<TypeModel> types;
-  std::array<SubsetModel, kLongUpdates + 1> subsets;
-  std::vector<std::uint64_t> updated;  // The objects that the previous chunk updated by one tick.
+  SubsetModel additions;
+  SubsetModel changes;
+  std::vector<std::uint64_t> updated;  // The objects that the previous chunk updated.
+  // By type: a decaying sum of the objects of `updated` that had an update again, minus the others.
+  std::vector<std::int32_t> repeat_scores;
+
+ private:
+  static constexpr std::uint32_t kSampleInterval = 16;
+
+  void sample_repeats(const CodecPlan& plan, ConstMaskSpan kept, ConstMaskSpan new_updated);
 };
 
 // That some object has no record in the direct section, which has no state to learn this from.
@@ -88,6 +108,15 @@ inline constexpr std::uint32_t kDirectSubsetProbability = make_probability(4);
 // The width of the age of a spawn within a chunk that spans `chunk_age` ticks.
 inline unsigned get_spawn_age_bits(std::size_t chunk_age) {
   return static_cast<unsigned>(std::bit_width(chunk_age - 1));
+}
+
+// Like ByteWriter::write_varint. Returns the end of the output.
+inline std::byte* store_varint(std::uint64_t value, std::byte* output) {
+  for (; value >= 0x80; value >>= 7) {
+    *output++ = static_cast<std::byte>(value | 0x80);
+  }
+  *output = static_cast<std::byte>(value);
+  return output + 1;
 }
 
 // A short list has a 1 bit and an index below `limit` before each entry, and a 0 bit at its end.

@@ -41,6 +41,41 @@ struct FlagModel {
   std::uint8_t count = 0;
 };
 
+// The probabilities of four symbols, which both sides learn from the earlier values.
+class SymbolModel {
+ public:
+  static constexpr unsigned kUnitBits = 16;
+
+  // A symbol has `get_count` units from `get_start` on.
+  [[nodiscard]] std::uint16_t get_start(unsigned symbol) const {
+    return static_cast<std::uint16_t>(rotate_to(symbol));
+  }
+  [[nodiscard]] std::uint16_t get_count(unsigned symbol) const {
+    return static_cast<std::uint16_t>((rotate_to(symbol) >> kUnitBits) - rotate_to(symbol));
+  }
+
+  // Every symbol loses a share of its units. Each gets one back, and `symbol` gets the rest.
+  void record_value(unsigned symbol) {
+    constexpr unsigned kShift = 4;
+    constexpr std::uint64_t kLanes = 0x0001'0001'0001'0001;
+    constexpr std::uint64_t kRest = (1 << kUnitBits >> kShift) - 5;
+    starts_ += kLaneNumbers + (kRest * kLanes << kUnitBits << kUnitBits * symbol) -
+               (starts_ >> kShift & (UINT16_MAX >> kShift) * kLanes);
+  }
+
+ private:
+  static constexpr std::uint64_t kLaneNumbers = 0x0003'0002'0001'0000;
+
+  [[nodiscard]] std::uint64_t rotate_to(unsigned symbol) const {
+    return std::rotr(starts_, static_cast<int>(kUnitBits * symbol));
+  }
+
+  std::uint64_t starts_ = kLaneNumbers << (kUnitBits - 2);  // With kUnitBits each.
+};
+
+// The longest exponential-Golomb code of a 16-bit number.
+inline constexpr unsigned kMaxShortCodeBits = 33;
+
 // Reads untrusted bytes. After a failure it returns arbitrary values within the requested ranges.
 class RangeReader {
  public:
@@ -82,6 +117,30 @@ class RangeReader {
     const bool value = read_flag(model.probability);
     model.record_value(value);
     return value;
+  }
+
+  unsigned read_symbol(SymbolModel& model) {
+    const std::uint64_t unit = peek_unit(SymbolModel::kUnitBits);
+    const unsigned symbol = unsigned{unit >= model.get_start(1)} +
+                            unsigned{unit >= model.get_start(2)} +
+                            unsigned{unit >= model.get_start(3)};
+    skip_units(model.get_start(symbol), model.get_count(symbol), SymbolModel::kUnitBits);
+    model.record_value(symbol);
+    return symbol;
+  }
+
+  // Reads an exponential-Golomb code that is a single symbol. Requires `order <= 16`.
+  std::uint16_t read_short_number(unsigned order) {
+    const std::uint64_t unit = peek_unit(kMaxShortCodeBits);
+    const int unused_bits = 2 * static_cast<int>(std::bit_width(unit)) -
+                            static_cast<int>(kMaxShortCodeBits + 1 + order);
+    if (unused_bits < 0) {
+      fail();
+      return 0;
+    }
+    skip_units(unit >> unused_bits << unused_bits, std::uint64_t{1} << unused_bits,
+               kMaxShortCodeBits);
+    return static_cast<std::uint16_t>((unit >> unused_bits) - (1U << order));
   }
 
   // Fails, and returns 0, if the number exceeds `max_value`.

@@ -13,8 +13,10 @@ class SubsetReader {
       object_counts[type] = member_counts[type] = 0;
       for (std::size_t block = plan.first_blocks[type]; block < plan.first_blocks[type + 1];
            ++block) {
+        // Without an instruction for it, counting takes a call.
+        const std::uint64_t word = set[block];
         block_counts_[block] =
-            static_cast<std::uint8_t>(set[block] == 0 ? 0 : std::popcount(set[block]));
+            static_cast<std::uint8_t>(word + 1 <= 1 ? word & 64 : std::popcount(word));
         object_counts[type] += block_counts_[block];
       }
     }
@@ -27,8 +29,7 @@ class SubsetReader {
     }
   }
 
-  // Adds the members to `members`.
-  void read_members(MaskSpan members) {
+  void read_members(const MemberVisitor& visit) {
     for (std::size_t type = 0; type < plan_.types.size(); ++type) {
       line_end_ += std::uint64_t{weights[type]} * object_counts[type];
     }
@@ -58,7 +59,7 @@ class SubsetReader {
         for (; next_rank < rank; ++next_rank) {
           candidates &= candidates - 1;
         }
-        members[block] |= candidates & (0 - candidates);
+        visit(block * 64 + static_cast<std::size_t>(std::countr_zero(candidates)));
         candidates &= candidates - 1;
         ++member_counts[type];
       }
@@ -76,11 +77,12 @@ class SubsetReader {
     for (;; position_ += kMaxGap) {
       const std::uint64_t unit = reader_.peek_unit(kGapUnitBits);
       const std::uint64_t rest = line_end_ - position_;
-      const std::uint64_t end_units = count_tail_units(std::min(rest, kMaxGap));
+      const std::uint64_t end_units = count_tail_units(kMaxGap - std::min(rest, kMaxGap));
       if (unit >= end_units) {
-        const unsigned whole_bits = kGapUnitBits - static_cast<unsigned>(std::bit_width(unit));
-        return position_ + (std::uint64_t{whole_bits} << kWeightBits) +
-               (~(unit >> (kMaxGapBits - whole_bits)) & make_low_mask(kWeightBits));
+        const auto shift = static_cast<unsigned>(std::bit_width(unit)) - 1 - kWeightBits;
+        const std::uint64_t headroom =
+            std::uint64_t{shift} << kWeightBits | (unit >> shift & make_low_mask(kWeightBits));
+        return position_ + (kMaxGap - 1 - headroom);
       }
       reader_.skip_units(0, end_units, kGapUnitBits);
       if (rest <= kMaxGap) {
@@ -94,9 +96,9 @@ class SubsetReader {
       reader_.fail();  // The object begins in a distance that was split off.
       return false;
     }
-    const std::uint64_t gap = start - std::exchange(position_, start + weight);
-    const std::uint64_t first_unit = count_tail_units(std::min(gap + weight, kMaxGap));
-    reader_.skip_units(first_unit, count_tail_units(gap) - first_unit, kGapUnitBits);
+    const std::uint64_t headroom = std::exchange(position_, start + weight) + kMaxGap - start;
+    const std::uint64_t first_unit = count_tail_units(headroom - std::min(weight, headroom));
+    reader_.skip_units(first_unit, count_tail_units(headroom) - first_unit, kGapUnitBits);
     return true;
   }
 
@@ -148,8 +150,7 @@ void SubsetModel::update_weights() {
 }
 
 void read_subset(RangeReader& reader, const CodecPlan& plan, SubsetModel& model,
-                 std::uint32_t tick_count, ConstMaskSpan set, MaskSpan members) {
-  std::ranges::fill(members, 0);
+                 std::uint32_t tick_count, ConstMaskSpan set, const MemberVisitor& visit) {
   if (is_empty(set)) {
     return;
   }
@@ -161,7 +162,7 @@ void read_subset(RangeReader& reader, const CodecPlan& plan, SubsetModel& model,
   for (std::size_t type = 0; !is_explicit && type < model.types.size(); ++type) {
     subset.weights[type] = model.types[type].get_weight(tick_count);
   }
-  subset.read_members(members);
+  subset.read_members(visit);
   if (model.start_sample(is_explicit)) {
     for (std::size_t type = 0; type < model.types.size(); ++type) {
       model.types[type].member_count += subset.member_counts[type];
@@ -172,11 +173,10 @@ void read_subset(RangeReader& reader, const CodecPlan& plan, SubsetModel& model,
 }
 
 void read_explicit_subset(RangeReader& reader, const CodecPlan& plan, ConstMaskSpan set,
-                          MaskSpan members) {
-  std::ranges::fill(members, 0);
+                          const MemberVisitor& visit) {
   SubsetReader subset(reader, plan, set);
   subset.read_weights();
-  subset.read_members(members);
+  subset.read_members(visit);
 }
 
 ConstMaskSpan get_all_indices(const CodecPlan& plan) {

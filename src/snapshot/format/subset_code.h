@@ -7,6 +7,7 @@
 #pragma once
 
 #include <bit>
+#include <functional>
 
 #include "snapshot/format/codec_plan.h"
 #include "snapshot/format/range_coder.h"
@@ -21,13 +22,12 @@ inline constexpr std::uint32_t kMaxWeight = 8 << kWeightBits;
 // A longer distance is split, which keeps a symbol within 2^kGapUnitBits units.
 inline constexpr unsigned kMaxGapBits = 20;
 inline constexpr std::uint64_t kMaxGap = std::uint64_t{kMaxGapBits} << kWeightBits;
-inline constexpr unsigned kGapUnitBits = kWeightBits + kMaxGapBits + 1;
+inline constexpr unsigned kGapUnitBits = kWeightBits + kMaxGapBits;
 
-// Returns the units of all distances from `gap` on, which halve with each bit of distance and are
-// linear in between. Requires `gap <= kMaxGap`.
-inline std::uint64_t count_tail_units(std::uint64_t gap) {
-  return ((std::uint64_t{2} << kWeightBits) - (gap & make_low_mask(kWeightBits)))
-         << (kMaxGapBits - (gap >> kWeightBits));
+// Returns the units of all distances from `kMaxGap - headroom` on, which halve with each bit of
+// distance and are linear in between. Requires `headroom <= kMaxGap`.
+inline std::uint64_t count_tail_units(std::uint64_t headroom) {
+  return ((headroom & make_low_mask(kWeightBits)) | 1 << kWeightBits) << (headroom >> kWeightBits);
 }
 
 // A subset names its own weights, in half octaves, if those of its model would cost much more.
@@ -97,12 +97,15 @@ class SubsetModel {
   bool was_explicit_ = false;
 };
 
-// These two overwrite `members` with a subset of `set`. Both masks have a bit for every index.
+// Gets the index of each member, in ascending order. It may read what follows that member's gap.
+using MemberVisitor = std::function<void(std::size_t index)>;
+
+// These two read a subset of `set`, which has a bit for every index.
 void read_subset(RangeReader& reader, const CodecPlan& plan, SubsetModel& model,
-                 std::uint32_t tick_count, ConstMaskSpan set, MaskSpan members);
+                 std::uint32_t tick_count, ConstMaskSpan set, const MemberVisitor& visit);
 // For a subset without a model, which always names its weights.
 void read_explicit_subset(RangeReader& reader, const CodecPlan& plan, ConstMaskSpan set,
-                          MaskSpan members);
+                          const MemberVisitor& visit);
 
 // Returns the set of all indices.
 [[nodiscard]] ConstMaskSpan get_all_indices(const CodecPlan& plan);
