@@ -27,6 +27,16 @@ std::uint64_t compare_words(const std::int32_t* left, const std::int32_t* right)
   return compare_blocks(left, right);
 }
 
+std::uint64_t test_flags(const std::int32_t* values, std::int32_t flags) {
+  const IntTag tag;
+  std::uint64_t bits = 0;
+  for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(tag)) {
+    bits |= to_bits(tag, (hn::LoadU(tag, values + lane) & hn::Set(tag, flags)) != hn::Zero(tag))
+            << lane;
+  }
+  return bits;
+}
+
 }  // namespace tickwire::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -35,6 +45,7 @@ namespace tickwire {
 
 HWY_EXPORT(compare_generations);
 HWY_EXPORT(compare_words);
+HWY_EXPORT(test_flags);
 
 std::uint64_t find_differences(const std::uint16_t* left, const std::uint16_t* right) {
   return HWY_DYNAMIC_DISPATCH(compare_generations)(left, right);
@@ -42,6 +53,10 @@ std::uint64_t find_differences(const std::uint16_t* left, const std::uint16_t* r
 
 std::uint64_t find_differences(const std::int32_t* left, const std::int32_t* right) {
   return HWY_DYNAMIC_DISPATCH(compare_words)(left, right);
+}
+
+std::uint64_t find_flagged(const std::int32_t* values, std::int32_t flags) {
+  return HWY_DYNAMIC_DISPATCH(test_flags)(values, flags);
 }
 
 }  // namespace tickwire

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "world/bit_set.h"
+#include "world/block_comparison.h"
+
 namespace tickwire {
 namespace {
 
@@ -16,11 +19,11 @@ class ViewerMaskRule final : public RelevanceRule {
     rule_->select_objects(world, viewer, mask);
     for (const TypeInfo& type : world.get_schema().get_types()) {
       if (const std::optional<ViewerBit> bit = ViewerBit::find(type, viewer)) {
-        world.for_each(bit->field.type, [&](ObjectId id) {
-          if ((world.get(id, bit->field) & bit->value) == 0) {
-            mask.reset(id.index);
-          }
-        });
+        const std::int32_t* words = world.get_column(bit->field).data();
+        for (std::uint64_t& slots : get_blocks(mask.get_words(), world.get_range(bit->field.type))) {
+          slots &= find_flagged(words, bit->value);
+          words += 64;
+        }
       }
     }
   }

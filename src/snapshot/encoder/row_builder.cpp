@@ -40,40 +40,72 @@ HWY_INLINE void fill_rows(std::int32_t* output, std::size_t row_count, Word valu
   }
 }
 
+// The window predicts no change for a motion that is not linear. This returns the part that it
+// lacks in a velocity.
+HWY_INLINE Word compute_velocity_change(const ColumnPlan& column, Word age) {
+  return !column.motion.is_linear && column.role == ColumnRole::kVelocity
+             ? column.motion.acceleration * age
+             : 0;
+}
+
+HWY_INLINE bool lacks_travel(const ColumnPlan& column) {
+  return !column.motion.is_linear && column.role == ColumnRole::kPosition;
+}
+
 // Moves the travel of a motion that is not linear from the residuals to the predictions.
 void predict_travel(const RecordFormat& format, std::size_t index, Word age,
                     const RecordRows& rows) {
   const ValueFormat& value = format.values[index];
   const Motion motion = value.column->motion;
   const UnsignedVector velocity_mask = broadcast(format.values[value.velocity_index].mask);
-  for (std::size_t row = 0; row < rows.row_count; row += kLaneCount) {
-    const UnsignedVector velocities = load_words(rows.get_predictions(value.velocity_index) + row) -
-                                      broadcast(motion.acceleration * age);
-    const UnsignedVector travels =
-        compute_travels(motion, velocities & velocity_mask, broadcast(age));
-    std::int32_t* const residuals = rows.get_residuals(index) + row;
-    std::int32_t* const predictions = rows.get_predictions(index) + row;
-    store_words(extend_lane_signs(load_words(residuals) - travels, std::countl_zero(value.mask)),
-                residuals);
-    store_words((load_words(predictions) + travels) & broadcast(value.mask), predictions);
+  const std::int32_t* const velocities = rows.get_predictions(value.velocity_index);
+  std::int32_t* const residuals = rows.get_residuals(index);
+  std::int32_t* const predictions = rows.get_predictions(index);
+  const Word mask = value.mask;
+  const std::size_t row_count = rows.row_count;
+  for (std::size_t row = 0; row < row_count; row += kLaneCount) {
+    const UnsignedVector travels = compute_travels(
+        motion, (load_words(velocities + row) - broadcast(motion.acceleration * age)) & velocity_mask,
+        broadcast(age));
+    store_words(extend_lane_signs(load_words(residuals + row) - travels, std::countl_zero(mask)),
+                residuals + row);
+    store_words((load_words(predictions + row) + travels) & broadcast(mask), predictions + row);
   }
 }
 
-// Returns the slots of a block that have a residual in a column of `format`.
-HWY_INLINE std::uint64_t find_changed_slots(const RecordFormat& format,
-                                            const std::int32_t* residuals) {
+// Returns the slots of a block that have a residual in a column of `format`. `words` and `changes`
+// are offset by the block's first slot.
+template <bool IsLinear>
+HWY_INLINE std::uint64_t find_changed_slots(const RecordFormat& format, const std::int32_t* words,
+                                            const std::int32_t* changes, Word age) {
   const UnsignedTag tag;
-  auto changes = make_zero_vectors<64 / kLaneCount>(tag);
+  auto residuals = make_zero_vectors<64 / kLaneCount>(tag);
   for (const ValueFormat& value : std::span(format.values).first(format.column_count)) {
-    const std::int32_t* const words = residuals + value.column->first_word;
-    for (std::size_t index = 0; index < changes.size(); ++index) {
-      changes[index] =
-          changes[index] | (load_words(words + index * kLaneCount) & broadcast(value.mask));
+    const ColumnPlan& column = *value.column;
+    const auto add_residuals = [&](auto predict_change) HWY_ATTR {
+      for (std::size_t index = 0; index < residuals.size(); ++index) {
+        const std::size_t slot = index * kLaneCount;
+        residuals[index] = residuals[index] |
+                           ((load_words(changes + column.first_word + slot) - predict_change(slot)) &
+                            broadcast(value.mask));
+      }
+    };
+    if (!IsLinear && lacks_travel(column)) {
+      const ColumnPlan& velocity = *format.values[value.velocity_index].column;
+      add_residuals([&](std::size_t slot) HWY_ATTR {
+        const UnsignedVector old_velocities = load_words(words + velocity.first_word + slot) -
+                                              load_words(changes + velocity.first_word + slot);
+        return compute_travels(column.motion, old_velocities & broadcast(velocity.value_mask),
+                               broadcast(age));
+      });
+    } else {
+      const Word change = IsLinear ? 0 : compute_velocity_change(column, age);
+      add_residuals([&](std::size_t /*slot*/) HWY_ATTR { return broadcast(change); });
     }
   }
   std::uint64_t bits = 0;
-  for (std::size_t index = 0; index < changes.size(); ++index) {
-    bits |= to_bits(tag, changes[index] != hn::Zero(tag)) << index * kLaneCount;
+  for (std::size_t index = 0; index < residuals.size(); ++index) {
+    bits |= to_bits(tag, residuals[index] != hn::Zero(tag)) << index * kLaneCount;
   }
   return bits;
 }
@@ -107,13 +139,10 @@ void load_updates(const RecordFormat& format, const RowSelection& selection,
   fill_rows(rows.get_ages(), rows.row_count, age);
   for (std::size_t index = 0; index < format.column_count; ++index) {
     const ColumnPlan& column = *format.values[index].column;
-    // The window predicts no change for a motion that is not linear.
-    const bool is_linear = column.motion.is_linear;
-    const Word offset =
-        !is_linear && column.role == ColumnRole::kVelocity ? column.motion.acceleration * age : 0;
-    load_column(selection, words + column.first_word, changes + column.first_word, offset,
-                column.value_mask, rows.get_residuals(index), rows.get_predictions(index));
-    if (!is_linear && column.role == ColumnRole::kPosition) {
+    load_column(selection, words + column.first_word, changes + column.first_word,
+                compute_velocity_change(column, age), column.value_mask, rows.get_residuals(index),
+                rows.get_predictions(index));
+    if (lacks_travel(column)) {
       predict_travel(format, index, age, rows);
     }
   }
@@ -142,7 +171,7 @@ void load_previous_residuals(const RecordFormat& format, const RowSelection& sel
     const ColumnPlan& column = *format.values[index].column;
     const std::int32_t* const changes = residuals + column.first_word;
     load_column(selection, changes, changes,
-                column.motion.is_linear ? 0 : column.motion.acceleration, column.value_mask,
+                compute_velocity_change(column, 1), column.value_mask,
                 rows.get_predictions(source), rows.get_residuals(source));
   }
 }
@@ -159,8 +188,12 @@ bool filter_slots(const TypePlan& type, const RecordFormat& format, const World&
   std::uint64_t all_bits = 0;
   for (std::size_t block = 0; block < slots.size(); ++block) {
     std::uint64_t bits = slots[block] & candidates[block] & ~replaced[block] & possible_bits;
-    if (bits != 0 && format.is_linear) {
-      bits &= find_changed_slots(format, window.get_residuals().data() + 64 * block);
+    if (bits != 0) {
+      const std::int32_t* const words = world.get_words().data() + 64 * block;
+      const std::int32_t* const changes = window.get_residuals().data() + 64 * block;
+      const auto age = static_cast<Word>(window.get_age());
+      bits &= format.is_linear ? find_changed_slots<true>(format, words, changes, age)
+                               : find_changed_slots<false>(format, words, changes, age);
     }
     slots[block] = bits;
     all_bits |= bits;

@@ -54,8 +54,7 @@ class RowBuilder {
 };
 
 // Keeps those `slots` of `type` whose objects have existed since the window's baseline, and have
-// left their prediction in a column of `format`. With a motion that is not linear, it keeps others
-// too. Returns false if none is left.
+// left their prediction in a column of `format`. Returns false if none is left.
 bool keep_updated_slots(const TypePlan& type, const RecordFormat& format, const World& world,
                         const ChangeWindow& window, MaskSpan slots);
 

@@ -44,27 +44,6 @@ void unite_additions(ConstMaskSpan visible, const std::uint64_t* kept,
   }
 }
 
-// Removes the slots of the rows without a residual from `mask`. Returns false if there is none.
-bool remove_unchanged_rows(const RecordRows& rows, std::size_t value_count, Indices slots,
-                           std::uint64_t* mask) {
-  const UnsignedTag tag;
-  std::uint64_t all_bits = 0;
-  for (std::size_t row = 0; row < slots.size(); row += hn::Lanes(tag)) {
-    UnsignedVector changes = hn::Zero(tag);
-    for (std::size_t value = 0; value < value_count; ++value) {
-      changes = changes | load_words(rows.get_residuals(value) + row);
-    }
-    const std::uint64_t bits =
-        to_bits(tag, changes == hn::Zero(tag)) &
-        make_low_mask(static_cast<unsigned>(std::min(slots.size() - row, hn::Lanes(tag))));
-    for_each_bit(bits, row, [&](std::size_t index) {
-      mask[slots[index] / 64] ^= std::uint64_t{1} << (slots[index] % 64);
-    });
-    all_bits |= bits;
-  }
-  return all_bits != 0;
-}
-
 }  // namespace tickwire::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -75,7 +54,6 @@ namespace {
 HWY_EXPORT(unite_masks);
 HWY_EXPORT(unite_follow_ups);
 HWY_EXPORT(unite_additions);
-HWY_EXPORT(remove_unchanged_rows);
 
 constexpr std::size_t kMinPieceCapacity = 8192;
 
@@ -197,17 +175,15 @@ void SharedRecords::encode_set(RecordClass record_class, std::size_t age) {
       continue;
     }
     for (std::size_t block = 0; block < slots.size();) {
-      block = encode_batch(type, record_class, age, slots, block);
+      block = builder_.select_slots(slots, block);
+      if (!builder_.get_slots().empty()) {
+        encode_batch(type, record_class, age);
+      }
     }
   }
 }
 
-std::size_t SharedRecords::encode_batch(const TypePlan& type, RecordClass record_class,
-                                        std::size_t age, MaskSpan slots, std::size_t first_block) {
-  const std::size_t end_block = builder_.select_slots(slots, first_block);
-  if (builder_.get_slots().empty()) {
-    return end_block;
-  }
+void SharedRecords::encode_batch(const TypePlan& type, RecordClass record_class, std::size_t age) {
   const World& world = history_->get_newest_world();
   const RecordFormat& format = formats_->get_format(type, record_class);
   RecordRows rows;
@@ -218,15 +194,6 @@ std::size_t SharedRecords::encode_batch(const TypePlan& type, RecordClass record
                                  anchor_indices_.data());
   } else {
     rows = builder_.build_updates(format, world, *window_);
-    // The window has the residuals of linear motions only.
-    if (!format.is_linear && HWY_DYNAMIC_DISPATCH(remove_unchanged_rows)(
-                                 rows, format.values.size(), builder_.get_slots(), slots.data())) {
-      builder_.select_slots(slots.first(end_block), first_block);
-      if (builder_.get_slots().empty()) {
-        return end_block;
-      }
-      rows = builder_.build_updates(format, world, *window_);
-    }
     if (record_class == RecordClass::kFollowUp) {
       builder_.add_previous_residuals(format, previous_tick_);
     }
@@ -235,7 +202,6 @@ std::size_t SharedRecords::encode_batch(const TypePlan& type, RecordClass record
   pack_records(
       format, tables_->prepare_table(locate_table(type, record_class, age), rows, row_slots), rows,
       row_slots, sets_[locate_set(record_class, age)].intervals + type.range.first_index, pieces_);
-  return end_block;
 }
 
 }  // namespace tickwire

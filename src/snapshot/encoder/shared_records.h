@@ -57,9 +57,8 @@ class SharedRecords {
   void add_chunk(const ChunkPlan& chunk, ConstMaskSpan visible);
   void encode_set(RecordClass record_class, std::size_t age);
   void find_anchors();
-  // Returns the block of `slots` at which the next batch starts.
-  std::size_t encode_batch(const TypePlan& type, RecordClass record_class, std::size_t age,
-                           MaskSpan slots, std::size_t first_block);
+  // Encodes the slots that `builder_` has selected.
+  void encode_batch(const TypePlan& type, RecordClass record_class, std::size_t age);
 
   const TickHistory* history_ = nullptr;
   const RecordFormats* formats_ = nullptr;
