@@ -20,7 +20,8 @@ class ViewerMaskRule final : public RelevanceRule {
     for (const TypeInfo& type : world.get_schema().get_types()) {
       if (const std::optional<ViewerBit> bit = ViewerBit::find(type, viewer)) {
         const std::int32_t* words = world.get_column(bit->field).data();
-        for (std::uint64_t& slots : get_blocks(mask.get_words(), world.get_range(bit->field.type))) {
+        for (std::uint64_t& slots :
+             get_blocks(mask.get_words(), world.get_range(bit->field.type))) {
           slots &= find_flagged(words, bit->value);
           words += 64;
         }

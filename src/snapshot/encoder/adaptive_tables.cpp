@@ -155,13 +155,11 @@ void AdaptiveTables::add_rows(std::size_t index, const RecordRows& rows,
     selected[step] = static_cast<std::uint16_t>(row < row_count ? row : row - row_count);
     output[(array_count - 1) * stride + step] = slots[selected[step]];
   }
-  std::fill_n(output + (array_count - 1) * stride + count, kSamplePadding, 0);
   for (std::size_t array = 0; array + 1 < array_count; ++array, output += stride) {
     const std::int32_t* const input = rows.words + array * rows.stride;
     for (std::size_t step = 0; step < count; ++step) {
       output[step] = input[selected[step]];
     }
-    std::fill_n(output + count, kSamplePadding, 0);
   }
   entry.row_count += static_cast<std::uint32_t>(count);
 }
@@ -171,6 +169,9 @@ RecordSample AdaptiveTables::get_sample(std::size_t index) {
   const RecordFormat& format = get_format(index);
   const std::size_t stride = get_max_row_count(format) + kSamplePadding;
   std::int32_t* const sample = entry.sample.get_data();
+  for (std::size_t array = 0; array < count_row_words(format); ++array) {
+    std::fill_n(sample + array * stride + entry.row_count, kSamplePadding, 0);
+  }
   return {
       format, {sample, stride, entry.row_count}, sample + (count_row_words(format) - 1) * stride};
 }

@@ -14,9 +14,10 @@
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
-// A velocity residual has moved its position during `tick_count` ticks.
+// A velocity residual has moved its position during `tick_count` ticks. It may skip the blocks
+// without any of `objects`, unless that is null.
 void add_residuals(const TickRecord& record, const Coupling* couplings, Word tick_count,
-                   std::int32_t* sums, std::uint8_t* dirty_flags) {
+                   const std::uint64_t* objects, std::int32_t* sums, std::uint8_t* dirty_flags) {
   const auto mark_dirty = [=](std::size_t word_index, Coupling coupling) {
     dirty_flags[word_index / 64] = 1;
     dirty_flags[(word_index + static_cast<std::size_t>(coupling.position_offset)) / 64] = 1;
@@ -35,6 +36,9 @@ void add_residuals(const TickRecord& record, const Coupling* couplings, Word tic
     for (std::span entries = record[section]; !entries.empty();) {
       const auto [word_index, residuals] = pop_dense_block<Narrow>(entries);
       const Coupling coupling = couplings[word_index / 64];
+      if (objects != nullptr && objects[coupling.object_block] == 0) {
+        continue;
+      }
       mark_dirty(word_index, coupling);
       const UnsignedVector factor = broadcast(coupling.multiplier * tick_count);
       for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(UnsignedTag())) {
@@ -51,6 +55,11 @@ void add_residuals(const TickRecord& record, const Coupling* couplings, Word tic
   add_blocks(kDenseResiduals8, std::int8_t{});
   add_blocks(kDenseResiduals16, std::int16_t{});
   add_blocks(kDenseResiduals32, std::int32_t{});
+}
+
+// The compiler vectorizes this loop.
+void unite_changes(ConstMaskSpan source, std::uint64_t* HWY_RESTRICT target) {
+  std::ranges::transform(source, std::span(target, source.size()), target, std::bit_or());
 }
 
 void clear_residuals(std::span<std::uint8_t> dirty_flags, std::int32_t* residuals) {
@@ -71,6 +80,7 @@ namespace tickwire {
 namespace {
 
 HWY_EXPORT(add_residuals);
+HWY_EXPORT(unite_changes);
 HWY_EXPORT(clear_residuals);
 
 }  // namespace
@@ -81,11 +91,11 @@ void ChangeWindow::reset_residuals(const WorldLayout& layout) {
   dirty_flags_.resize(layout.word_count / 64);
 }
 
-void ChangeWindow::load_previous_tick(const TickHistory& history) {
+void ChangeWindow::load_previous_tick(const TickHistory& history, ConstMaskSpan objects) {
   const CodecPlan& plan = history.get_plan();
   reset_residuals(*plan.layout);
   HWY_DYNAMIC_DISPATCH(add_residuals)
-  (history.get_log().get_record(1), plan.couplings.data(), 1, residuals_.data(),
+  (history.get_log().get_record(1), plan.couplings.data(), 1, objects.data(), residuals_.data(),
    dirty_flags_.data());
 }
 
@@ -161,10 +171,10 @@ std::uint16_t ChangeWindow::search_old_generation(std::size_t index, std::size_t
 void ChangeWindow::add_record(const TickRecord& record) {
   const auto age = static_cast<Word>(age_);
   HWY_DYNAMIC_DISPATCH(add_residuals)
-  (record, history_->get_plan().couplings.data(), age + 1, residuals_.data(), dirty_flags_.data());
+  (record, history_->get_plan().couplings.data(), age + 1, nullptr, residuals_.data(),
+   dirty_flags_.data());
   for (std::size_t section = 0; section < changes_.size(); ++section) {
-    std::ranges::transform(record[section], changes_[section], changes_[section].begin(),
-                           std::bit_or());
+    HWY_DYNAMIC_DISPATCH(unite_changes)(record[section], changes_[section].data());
   }
   restore_viewers(record, viewers_);
 }

@@ -12,8 +12,9 @@ class ChangeWindow {
   // Empties the window. `history` must stay valid and unchanged until the next call.
   void start_tick(const TickHistory& history);
 
-  // Makes the window the one tick before the newest, of which only the residuals are valid.
-  void load_previous_tick(const TickHistory& history);
+  // Makes the window the one tick before the newest, of which only the residuals of `objects` are
+  // valid.
+  void load_previous_tick(const TickHistory& history, ConstMaskSpan objects);
 
   // Makes the baseline the tick `age` ticks before the newest. Requires `age >= get_age()`.
   void extend_to(std::size_t age);

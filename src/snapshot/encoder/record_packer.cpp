@@ -176,24 +176,35 @@ class BatchPacker {
   }
 
   HWY_INLINE void compute_row_errors(std::size_t value_index, const ValueModel& model) {
-    const std::int32_t* const features =
-        load_inputs(model.feature, model.radius, format_, value_index, rows_, leaves_.data());
-    const std::int32_t* const regressors =
-        load_inputs(model.regressor, model.radius, format_, value_index, rows_, errors_.data());
+    const auto load_model_inputs = [&](ModelInput input, std::int32_t* buffer) HWY_ATTR {
+      return input.kind == InputKind::kNone
+                 ? buffer
+                 : load_inputs(input, model.radius, format_, value_index, rows_, buffer);
+    };
+    const std::int32_t* const features = load_model_inputs(model.feature, leaves_.data());
+    const std::int32_t* const regressors = load_model_inputs(model.regressor, errors_.data());
     const std::int32_t* const predictions = rows_.get_predictions(value_index);
     const std::int32_t* const residuals = rows_.get_residuals(value_index);
     const int unused_bits = std::countl_zero(format_.values[value_index].mask);
     const bool has_raw_sign = model.has_raw_sign();
+    const bool has_regressor = model.regressor.kind != InputKind::kNone;
+    const bool has_feature = model.feature.kind != InputKind::kNone;
     const LeafTable table(model);
     const std::size_t row_count = row_count_;
     for (std::size_t row = 0; row < row_count; row += kLaneCount) {
-      const UnsignedVector leaves = table.locate_leaves(load_words(features + row));
-      const UnsignedVector inputs = load_words(regressors + row);
-      const UnsignedVector targets = orient_values(
-          has_raw_sign, inputs, load_words(predictions + row), load_words(residuals + row));
-      store_words(compute_errors(targets, get_magnitudes(inputs), table.get_slopes(leaves),
-                                 table.get_biases(leaves), unused_bits),
-                  &errors_[row]);
+      const UnsignedVector leaves =
+          has_feature ? table.locate_leaves(load_words(features + row)) : broadcast(0);
+      const UnsignedVector values = load_words(residuals + row);
+      const UnsignedVector biases = table.get_biases(leaves);
+      if (has_regressor) {
+        const UnsignedVector inputs = load_words(regressors + row);
+        store_words(compute_errors(
+                        orient_values(has_raw_sign, inputs, load_words(predictions + row), values),
+                        get_magnitudes(inputs), table.get_slopes(leaves), biases, unused_bits),
+                    &errors_[row]);
+      } else {
+        store_words(extend_lane_signs(values - biases, unused_bits), &errors_[row]);
+      }
       store_words(leaves, &leaves_[row]);
     }
     // The padding must take no slow path.

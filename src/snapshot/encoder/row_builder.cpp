@@ -65,7 +65,8 @@ void predict_travel(const RecordFormat& format, std::size_t index, Word age,
   const std::size_t row_count = rows.row_count;
   for (std::size_t row = 0; row < row_count; row += kLaneCount) {
     const UnsignedVector travels = compute_travels(
-        motion, (load_words(velocities + row) - broadcast(motion.acceleration * age)) & velocity_mask,
+        motion,
+        (load_words(velocities + row) - broadcast(motion.acceleration * age)) & velocity_mask,
         broadcast(age));
     store_words(extend_lane_signs(load_words(residuals + row) - travels, std::countl_zero(mask)),
                 residuals + row);
@@ -85,9 +86,10 @@ HWY_INLINE std::uint64_t find_changed_slots(const RecordFormat& format, const st
     const auto add_residuals = [&](auto predict_change) HWY_ATTR {
       for (std::size_t index = 0; index < residuals.size(); ++index) {
         const std::size_t slot = index * kLaneCount;
-        residuals[index] = residuals[index] |
-                           ((load_words(changes + column.first_word + slot) - predict_change(slot)) &
-                            broadcast(value.mask));
+        residuals[index] =
+            residuals[index] |
+            ((load_words(changes + column.first_word + slot) - predict_change(slot)) &
+             broadcast(value.mask));
       }
     };
     if (!IsLinear && lacks_travel(column)) {
@@ -170,8 +172,7 @@ void load_previous_residuals(const RecordFormat& format, const RowSelection& sel
     }
     const ColumnPlan& column = *format.values[index].column;
     const std::int32_t* const changes = residuals + column.first_word;
-    load_column(selection, changes, changes,
-                compute_velocity_change(column, 1), column.value_mask,
+    load_column(selection, changes, changes, compute_velocity_change(column, 1), column.value_mask,
                 rows.get_predictions(source), rows.get_residuals(source));
   }
 }

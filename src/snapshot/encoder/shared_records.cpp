@@ -151,7 +151,7 @@ void SharedRecords::encode_additions() {
 
 void SharedRecords::encode_updates(std::size_t age) {
   if (age == 1 && !is_empty(use_set(RecordClass::kFollowUp, 1))) {
-    previous_tick_.load_previous_tick(*history_);
+    previous_tick_.load_previous_tick(*history_, use_set(RecordClass::kFollowUp, 1));
   }
   for (const RecordClass record_class :
        {RecordClass::kFollowUp, RecordClass::kChained, RecordClass::kDirect}) {

@@ -82,12 +82,18 @@ void plan_axes(const TypeInfo& info, TypePlan& plan) {
 }
 
 void plan_couplings(const TypePlan& type, std::span<Coupling> couplings) {
-  for (const Motion& motion : type.motions) {
-    const std::size_t position = type.columns[motion.position_column].first_word;
-    const std::size_t velocity = type.columns[motion.velocity_column].first_word;
-    std::ranges::fill(couplings.subspan(velocity / 64, type.range.stride / 64),
-                      Coupling{static_cast<std::int32_t>(position - velocity),
-                               motion.is_linear ? static_cast<Word>(motion.multiplier) : 0});
+  for (const ColumnPlan& column : type.columns) {
+    Coupling coupling{.object_block = static_cast<std::uint16_t>(type.range.first_index / 64)};
+    if (column.role == ColumnRole::kVelocity) {
+      coupling.position_offset = static_cast<std::int32_t>(
+          type.columns[column.motion.position_column].first_word - column.first_word);
+      coupling.multiplier =
+          column.motion.is_linear ? static_cast<Word>(column.motion.multiplier) : 0;
+    }
+    for (Coupling& entry : couplings.subspan(column.first_word / 64, type.range.stride / 64)) {
+      entry = coupling;
+      ++coupling.object_block;
+    }
   }
 }
 

@@ -97,6 +97,7 @@ struct TypePlan {
 struct Coupling {
   std::int32_t position_offset = 0;  // In words.
   Word multiplier = 0;               // 0 unless the column is a linear velocity.
+  std::uint16_t object_block = 0;    // The word of a mask that has the block's objects.
 };
 
 struct CodecPlan {

@@ -29,10 +29,6 @@ inline HWY_NOINLINE const std::int32_t* load_inputs(ModelInput input, Word radiu
                                                     const RecordFormat& format,
                                                     std::size_t value_index, const RecordRows& rows,
                                                     std::int32_t* buffer) {
-  alignas(64) static constexpr std::array<std::int32_t, 256> kZeros{};
-  if (input.kind == InputKind::kNone && rows.row_count <= kZeros.size()) {
-    return kZeros.data();
-  }
   if (input.kind == InputKind::kPrediction) {
     return rows.get_predictions(input.source);
   }
