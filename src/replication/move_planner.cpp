@@ -19,7 +19,9 @@ bool has_slow_probes(const StandbyObservation& standby) { return standby.health.
 
 bool is_behind(const StandbyObservation& standby) { return standby.health.rank.is_behind; }
 
-bool is_degraded(const StandbyObservation& standby) { return standby.health.rank.is_degraded(); }
+bool is_degraded_or_full(const StandbyObservation& standby) {
+  return standby.health.rank.is_degraded() || standby.health.rank.get_load() >= 1;
+}
 
 // A standby that is leaving can lead too: it serves the clients until it has another successor.
 bool can_succeed(const StandbyObservation& standby, HandoverReason reason) {
@@ -67,9 +69,9 @@ Attribution attribute_outcome(const OutcomeObservation& outcome,
                 : Suspect::kNone};
   }
   // The worker's own network works, so the cause is probably at the clients or in a CPU. That
-  // justifies one move, to a machine that is not degraded.
+  // justifies one move, to a healthy worker with room.
   if (outcome.reaches_clients && !outcome.has_local_queue && !(has_one_standby && is_late) &&
-      (outcome.has_just_moved || std::ranges::all_of(standbys, is_degraded))) {
+      (outcome.has_just_moved || std::ranges::all_of(standbys, is_degraded_or_full))) {
     return {};
   }
   // One slow probe is weak evidence, because the peers may not have measured a common delay yet.

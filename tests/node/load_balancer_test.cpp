@@ -142,6 +142,19 @@ TEST_F(LoadBalancerTest, OverloadedWorkersUseAMachineThatHasNoStandby) {
   expect_full_rate_everywhere();
 }
 
+TEST_F(LoadBalancerTest, WorkerThatHasJustHandedOverTakesAPrimaryFromAnOverloadedOne) {
+  start_matches({.node_count = 3}, 12, 4);
+  end_matches(0);
+  add_players({1, 2}, 4);
+  cluster->run_for(5s);
+  ASSERT_EQ(get_stats(0).primary_count, 2U);
+  ASSERT_EQ(get_stats(1).primary_count, 3U);
+  set_tick_cost({0}, 8ms);
+  cluster->run_for(2s);
+  EXPECT_LT(get_stats(0).primary_count, 2U);
+  EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
+}
+
 TEST_F(LoadBalancerTest, CordonedWorkerTakesNoPrimary) {
   start_matches({.node_count = 2, .standby_count = 1}, 10, 4);
   cluster->get_node(1).start_cordon();

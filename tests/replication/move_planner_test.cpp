@@ -79,7 +79,9 @@ TEST_F(MovePlannerTest, WorkerThatReachesClientsMovesAMatchOnceAndOnlyToAHealthy
   EXPECT_EQ(get_attribution(), std::pair(Suspect::kPrimary, false));
   standbys[1].health.rank.is_behind = true;
   EXPECT_EQ(get_attribution(), kNoSuspect);
-  standbys[1].health.rank.is_behind = false;
+  standbys[1].health.rank = StandbyRank::of_load(1.1);
+  EXPECT_EQ(get_attribution(), kNoSuspect);
+  standbys[1].health.rank = {};
   outcome.has_just_moved = true;
   EXPECT_EQ(get_attribution(), kNoSuspect);
   outcome.reaches_clients = false;

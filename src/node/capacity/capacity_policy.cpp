@@ -123,6 +123,7 @@ void plan_handover(const CapacityInput& input, CapacityPlan& plan) {
   const Demand& demand = input.current.hosted;
   const double min_rate_load = input.steady_costs.project_load(demand, kMinSnapshotRate);
   plan.load = input.steady_costs.project_load(demand, kMaxSnapshotRateLimit);
+  plan.transient_load = input.recent_costs.project_load(demand, kMinSnapshotRate) - min_rate_load;
   plan.max_successor_load = kMaxLoad - kMinHandoverGain;
   // An only primary would take its backlog along.
   const bool has_several_primaries = demand.primary_ticks > demand.get_max_tick_rate();

@@ -64,6 +64,8 @@ struct CapacityPlan {
   double spare_capacity = 0;
   std::optional<HandoverReason> handover_reason;  // Set if a primary should move elsewhere.
   double load = 0;  // The current load at the full rate, without one-time work.
+  // What the recent costs add to the steady ones at the minimum rate, as on a shared host.
+  double transient_load = 0;
   // The highest load, including its admitted empty seats, that a successor may have after a
   // kSlowMachine or kHighLoad handover.
   double max_successor_load = 0;

@@ -16,7 +16,7 @@ constexpr Duration kMeasurementTime = 1s;
 // The same for one with room for two matches, which has probably just accepted others.
 constexpr Duration kShortRetryDelay = 200ms;
 // The speed of a shared core varies for seconds at a time. This cooldown keeps a primary from
-// oscillating between two workers.
+// oscillating between two workers. It does not apply to a sender that cannot keep the minimum rate.
 constexpr Duration kAcceptCooldown = 10s;
 // For the same reason, balancing does not take a worker beyond the demand that has filled it within
 // this time.
@@ -243,7 +243,7 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   }
   const double load = estimate_offer_load(offer);
   const bool stays_idle = plan_.admitted_load + load <= kMaxIdleLoad;
-  if (!stays_idle && handover_time_ > now - kAcceptCooldown) {
+  if (!stays_idle && !offer.is_at_min_rate && handover_time_ > now - kAcceptCooldown) {
     return false;
   }
   if (!stays_idle && offer.is_for_high_load && now < last_full_time_ + kFullWorkerCooldown &&
@@ -254,7 +254,7 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   const bool has_failed_over_match = std::ranges::any_of(
       matches_, [](const auto& hosted) { return hosted->get_replica().get_term() > 1; });
   return offer.is_at_min_rate ? (plan_.headroom.new_work > 0 || has_failed_over_match) &&
-                                    load <= plan_.headroom.replacement_standby
+                                    load <= plan_.headroom.replacement_standby - plan_.transient_load
                               : (plan_.load_rate_limit == kMaxSnapshotRateLimit ||
                                  offer.max_successor_load > kMaxLoad) &&
                                     plan_.admitted_load + load <= offer.max_successor_load;
