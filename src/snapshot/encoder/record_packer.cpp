@@ -120,6 +120,9 @@ class BatchPacker {
 
   // Short loops let the processor overlap the long dependency chains of several vectors.
   void append_value(std::size_t value_index, const ValueModel& model, bool is_last) {
+    for (std::size_t leaf = 0; leaf < kMaxLeafCount / 2; ++leaf) {
+      hwy::Prefetch(&curves_[model.distributions[leaf].curve]);
+    }
     compute_row_errors(value_index, model);
     compute_symbols(model);
     const unsigned next_bit_count = is_last ? 0 : kFrequencyBits;
@@ -130,6 +133,7 @@ class BatchPacker {
   }
 
   void finish(const std::uint16_t* slots, Interval* records) {
+    link_pieces();
     const std::size_t row_count = row_count_;
     const OpenIntervals& open = *open_;
     const auto store_record = [&](std::size_t first, std::size_t lane) {
@@ -145,15 +149,6 @@ class BatchPacker {
     }
     for (std::size_t lane = 0; first + lane < row_count; ++lane) {
       store_record(first, lane);
-    }
-    for (std::size_t piece = pieces_.size(); piece-- > first_piece_;) {
-      Interval& record = records[slots[pieces_[piece].next]];
-      if (record.width != 0) {
-        pieces_.push_back({record});
-        record.low = pieces_.size() - 1;
-      }
-      pieces_[piece].next = static_cast<std::uint32_t>(record.low);
-      record = {piece, 0};
     }
   }
 
@@ -329,17 +324,30 @@ class BatchPacker {
     open_->widths[index] = unit * count;
   }
 
-  // Until `finish`, Piece::next holds the row.
+  // Replaces the open interval of each row that has pieces with the index of the first.
+  HWY_INLINE void link_pieces() {
+    for (std::size_t piece = pieces_.size(); piece-- > first_piece_;) {
+      const std::size_t index = pieces_[piece].next;
+      std::uint64_t next = std::exchange(open_->lows[index], piece);
+      if (const std::uint64_t width = std::exchange(open_->widths[index], 0); width != 0) {
+        pieces_.emplace_back().interval = {next, width};
+        next = pieces_.size() - 1;
+      }
+      pieces_[piece].next = static_cast<std::uint32_t>(next);
+    }
+  }
+
+  // Until the pieces are linked, Piece::next holds `index`.
   HWY_INLINE void make_room(std::size_t index, unsigned bit_count) {
     if (can_extend_interval(open_->widths[index], bit_count)) {
       return;
     }
     const Interval complete{std::exchange(open_->lows[index], kWholeInterval.low),
                             std::exchange(open_->widths[index], kWholeInterval.width)};
-    if (const std::size_t row = locate_row(index); row < row_count_) {
+    if (locate_row(index) < row_count_) {
       Piece& piece = pieces_.emplace_back();
       piece.interval = complete;
-      piece.next = static_cast<std::uint32_t>(row);
+      piece.next = static_cast<std::uint32_t>(index);
     }
   }
 
@@ -362,14 +370,18 @@ class BatchPacker {
 
 void pack_batch(const RecordFormat& format, const RecordTable& table, const RecordRows& rows,
                 const std::uint16_t* slots, Interval* records, std::vector<Piece>& pieces) {
-  for (std::size_t row = 0; row < rows.row_count; row += kCacheLineBytes / sizeof(Interval)) {
-    hwy::Prefetch(records + slots[row]);
-  }
   BatchPacker packer(format, rows, pieces);
-  for (std::size_t position = 0; position < format.values.size(); ++position) {
+  const std::size_t value_count = format.values.size();
+  for (std::size_t position = 0; position < value_count; ++position) {
     const std::size_t index = format.get_coded_value(position);
-    packer.append_value(index, get_model(format, table, index),
-                        position + 1 == format.values.size());
+    const ValueModel& model = get_model(format, table, index);
+    // Each value prefetches a share of the output, because all at once would stall.
+    constexpr std::size_t kRowsPerLine = kCacheLineBytes / sizeof(Interval);
+    for (std::size_t row = kRowsPerLine * position; row < rows.row_count;
+         row += kRowsPerLine * value_count) {
+      hwy::Prefetch(records + slots[row]);
+    }
+    packer.append_value(index, model, position + 1 == value_count);
   }
   packer.finish(slots, records);
 }

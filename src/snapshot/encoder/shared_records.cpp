@@ -71,7 +71,9 @@ void SharedRecords::start_tick(const TickHistory& history, const RecordFormats& 
   for (RecordSet& set : std::span(sets_).first(kSetsPerAge * (max_age_ + 1))) {
     set.is_used = false;
   }
-  max_age_ = 0;
+  max_age_ = used_set_count_ = 0;
+  free_mask_words_ =
+      mask_words_.reserve(2 * sets_.size() * (history.get_plan().block_count + kMaskPadding));
   pieces_.reserve(kMinPieceCapacity);
   pieces_.resize(1);  // Index 0 ends a record.
   grow_to(anchor_indices_, history.get_plan().layout->index_count);
@@ -79,20 +81,20 @@ void SharedRecords::start_tick(const TickHistory& history, const RecordFormats& 
   prefetch_curves();
 }
 
-MaskSpan SharedRecords::use_set(RecordClass record_class, std::size_t age) {
-  RecordSet& set = sets_[locate_set(record_class, age)];
-  if (!std::exchange(set.is_used, true)) {
-    const CodecPlan& plan = history_->get_plan();
-    max_age_ = std::max(max_age_, age);
-    const std::size_t stride = plan.block_count + kMaskPadding;
-    const bool is_chained = record_class == RecordClass::kChained;
-    set.mask_storage.assign(is_chained ? 2 * stride : stride, 0);
-    set.objects = std::span(set.mask_storage).first(plan.block_count);
-    set.landed =
-        is_chained ? std::span(set.mask_storage).subspan(stride, plan.block_count) : MaskSpan();
-    set.intervals = set.interval_storage.reserve(plan.layout->index_count);
-  }
-  return set.objects;
+void SharedRecords::start_set(RecordClass record_class, std::size_t age) {
+  const CodecPlan& plan = history_->get_plan();
+  max_age_ = std::max(max_age_, age);
+  const auto allocate_mask = [&] {
+    const std::size_t size = plan.block_count + kMaskPadding;
+    std::fill_n(free_mask_words_, size, 0);
+    return MaskSpan(std::exchange(free_mask_words_, free_mask_words_ + size), plan.block_count);
+  };
+  grow_to(intervals_, ++used_set_count_);
+  sets_[locate_set(record_class, age)] = {
+      .is_used = true,
+      .objects = allocate_mask(),
+      .intervals = intervals_[used_set_count_ - 1].reserve(plan.layout->index_count),
+      .landed = record_class == RecordClass::kChained ? allocate_mask() : MaskSpan()};
 }
 
 void SharedRecords::add_view(const ClientView& view, const ViewLists& lists) {
@@ -186,6 +188,8 @@ void SharedRecords::encode_set(RecordClass record_class, std::size_t age) {
 void SharedRecords::encode_batch(const TypePlan& type, RecordClass record_class, std::size_t age) {
   const World& world = history_->get_newest_world();
   const RecordFormat& format = formats_->get_format(type, record_class);
+  const std::size_t table_index = locate_table(type, record_class, age);
+  prefetch_elements(tables_->get_table(table_index));
   RecordRows rows;
   if (record_class == RecordClass::kAbsolute) {
     rows = builder_.build_absolutes(format, world);
@@ -200,7 +204,7 @@ void SharedRecords::encode_batch(const TypePlan& type, RecordClass record_class,
   }
   const std::uint16_t* const row_slots = builder_.get_slots().data();
   pack_records(
-      format, tables_->prepare_table(locate_table(type, record_class, age), rows, row_slots), rows,
+      format, tables_->prepare_table(table_index, rows, row_slots), rows,
       row_slots, sets_[locate_set(record_class, age)].intervals + type.range.first_index, pieces_);
 }
 

@@ -17,8 +17,6 @@ struct RecordSet {
   MaskSpan objects;
   Interval* intervals = nullptr;  // By object index; see pack_records.
   MaskSpan landed;                // For chained updates; see format/floor.h. It is padded too.
-  std::vector<std::uint64_t> mask_storage;
-  UninitializedBuffer<Interval> interval_storage;
 };
 
 class SharedRecords {
@@ -53,7 +51,13 @@ class SharedRecords {
   static std::size_t locate_set(RecordClass record_class, std::size_t age) {
     return kSetsPerAge * age + static_cast<std::size_t>(record_class) % kSetsPerAge;
   }
-  MaskSpan use_set(RecordClass record_class, std::size_t age = 0);
+  MaskSpan use_set(RecordClass record_class, std::size_t age = 0) {
+    if (!get_set(record_class, age).is_used) [[unlikely]] {
+      start_set(record_class, age);
+    }
+    return get_set(record_class, age).objects;
+  }
+  void start_set(RecordClass record_class, std::size_t age);
   void add_chunk(const ChunkPlan& chunk, ConstMaskSpan visible);
   void encode_set(RecordClass record_class, std::size_t age);
   void find_anchors();
@@ -68,6 +72,11 @@ class SharedRecords {
   std::optional<AnchorFinder> anchor_finder_;
   std::size_t max_age_ = 0;
   std::array<RecordSet, kSetsPerAge*(kMaxBaselineAge + 1)> sets_;
+  // The sets get their memory in the order of use, so every tick touches about the same.
+  std::size_t used_set_count_ = 0;
+  std::vector<UninitializedBuffer<Interval>> intervals_;
+  UninitializedBuffer<std::uint64_t> mask_words_;
+  std::uint64_t* free_mask_words_ = nullptr;
   std::vector<Piece> pieces_;
   std::vector<std::uint16_t>
       anchor_indices_;       // By object index, for those that are new to a chunk.
