@@ -25,9 +25,6 @@ constexpr auto kTokenFormats = [] {
   return formats;
 }();
 
-// Nearly all errors have a token in the first half.
-constexpr unsigned kHalfCurveSize = (kTokenCount + 1) / 2;
-
 // Stores the starts of half of the tokens, and returns how many of them are at most `position`.
 HWY_INLINE unsigned count_started_tokens(const CurveTable& curves, Distribution distribution,
                                          unsigned first_token, Word position, Curve& starts) {

@@ -16,91 +16,43 @@ namespace {
 template <class Value>
 struct alignas(64) RowArray : std::array<Value, kMaxBatchRowCount> {};
 
-// The vector form of the Distribution of each leaf of one model, which must outlive it.
-class UnitTable {
- public:
-  HWY_INLINE UnitTable(const CurveTable& curves, const ValueModel& model)
-      : curves_(curves), distributions_(model.distributions) {
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+// The starts of the first half of the tokens of each leaf, in registers.
+class StartRegisters {
+ public:
+  HWY_INLINE StartRegisters(const CurveTable& curves, const ValueModel& model)
+      : has_many_leaves_(model.threshold_count >= kMaxLeafCount / 2) {
     const hn::Full512<std::uint16_t> tag;
-    has_many_leaves_ = model.threshold_count >= kMaxLeafCount / 2;
 #pragma GCC unroll 8
     for (std::size_t leaf = 0; leaf < kMaxLeafCount; ++leaf) {
       starts_[leaf] = leaf < kMaxLeafCount / 2 || has_many_leaves_
                           ? compute_token_starts(tag, curves, model.distributions[leaf], 0)
                           : hn::Zero(tag);
     }
-#endif
   }
 
-  // Returns the first unit of each token, and in the upper half its frequency.
+  // Returns the start of each token, and in the upper half that of the next.
   [[nodiscard]] HWY_INLINE UnsignedVector look_up(UnsignedVector leaves,
                                                   UnsignedVector tokens) const {
-    const UnsignedVector bounds = look_up_bounds(leaves, tokens);
-    return bounds - hn::ShiftLeft<16>(bounds);
+    const UnsignedVector index = hn::ShiftLeft<std::countr_zero(kHalfCurveSize)>(leaves) + tokens;
+    const __m512i indices = (hn::ShiftLeft<16>(index) + (index + broadcast(1 << 16))).raw;
+    const auto permute = [&](std::size_t leaf) HWY_ATTR {
+      return UnsignedVector{
+          _mm512_permutex2var_epi16(starts_[leaf].raw, indices, starts_[leaf + 1].raw)};
+    };
+    const LaneMask is_odd_pair = hn::TestBit(leaves, broadcast(2));
+    const UnsignedVector bounds = hn::IfThenElse(is_odd_pair, permute(2), permute(0));
+    return has_many_leaves_
+               ? hn::IfThenElse(hn::TestBit(leaves, broadcast(4)),
+                                hn::IfThenElse(is_odd_pair, permute(6), permute(4)), bounds)
+               : bounds;
   }
 
  private:
-  [[nodiscard]] HWY_INLINE UnsignedVector look_up_bounds(UnsignedVector leaves,
-                                                         UnsignedVector tokens) const {
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
-    // Permutations take a tenth of the time of a gather.
-    constexpr Word kStartCount = 32;
-    if (HWY_LIKELY(!is_any(is_greater(tokens, broadcast(kStartCount - 2))))) {
-      const UnsignedVector index = hn::ShiftLeft<5>(leaves) + tokens;
-      const __m512i indices = (hn::ShiftLeft<16>(index) + (index + broadcast(1 << 16))).raw;
-      const auto permute = [&](std::size_t leaf) HWY_ATTR {
-        return UnsignedVector{
-            _mm512_permutex2var_epi16(starts_[leaf].raw, indices, starts_[leaf + 1].raw)};
-      };
-      const LaneMask is_odd_pair = hn::TestBit(leaves, broadcast(2));
-      const UnsignedVector bounds = hn::IfThenElse(is_odd_pair, permute(2), permute(0));
-      return has_many_leaves_
-                 ? hn::IfThenElse(hn::TestBit(leaves, broadcast(4)),
-                                  hn::IfThenElse(is_odd_pair, permute(6), permute(4)), bounds)
-                 : bounds;
-    }
-#endif
-    return gather_bounds(distributions_.look_up(leaves), tokens);
-  }
-
-  [[nodiscard]] HWY_INLINE UnsignedVector gather_bounds(UnsignedVector distributions,
-                                                        UnsignedVector tokens) const {
-    static_assert(sizeof(Curve) == 1 << 7 && offsetof(Distribution, curve) == 2);
-    const UnsignedTag tag;
-    const IntTag int_tag;
-    const UnsignedVector low_half = broadcast(UINT16_MAX);
-    const UnsignedVector zero_frequencies = distributions & low_half;
-    const UnsignedVector offsets =
-        hn::ShiftRight<16 - 7>(hn::AndNot(low_half, distributions)) + tokens + tokens;
-    const UnsignedVector pairs = hn::BitCast(
-        tag, hn::GatherOffset(int_tag, reinterpret_cast<const std::int32_t*>(curves_.data()),
-                              hn::BitCast(int_tag, offsets)));
-    const UnsignedVector shares =
-        broadcast((1U << kFrequencyBits) - kTokenCount) - zero_frequencies;
-#if HWY_TARGET == HWY_SCALAR
-    const UnsignedVector scaled =
-        hn::ShiftRight<kFrequencyBits>((pairs & low_half) * shares) |
-        hn::ShiftLeft<16>(hn::ShiftRight<kFrequencyBits>(hn::ShiftRight<16>(pairs) * shares));
-#else
-    static_assert(kFrequencyBits == 15);
-    const hn::Repartition<std::uint16_t, UnsignedTag> half_tag;
-    const UnsignedVector scaled = hn::BitCast(
-        tag, hn::MulHigh(hn::BitCast(half_tag, pairs),
-                         hn::BitCast(half_tag, (shares + shares) | hn::ShiftLeft<17>(shares))));
-#endif
-    const UnsignedVector bases = zero_frequencies + tokens;
-    return scaled + hn::ShiftLeft<16>(bases) +
-           hn::IfThenZeroElse(tokens == hn::Zero(tag), bases - broadcast(1));
-  }
-
-  const CurveTable& curves_;
-  LeafParameter distributions_;
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
-  std::array<hn::Vec512<std::uint16_t>, kMaxLeafCount> starts_;  // Of each leaf's first tokens.
   bool has_many_leaves_;
-#endif
+  std::array<hn::Vec512<std::uint16_t>, kMaxLeafCount> starts_;
 };
+#endif
 
 // The last interval of each row is open. The complete ones are in `pieces`.
 class BatchPacker {
@@ -209,15 +161,55 @@ class BatchPacker {
         &errors_[last]);
   }
 
-  HWY_INLINE void compute_symbols(const ValueModel& model) {
-    const UnitTable table(curves_, model);
+  // Stores `locate(leaves, tokens)` in `bounds_`. Returns true if the start of each next token is
+  // in the first half of a curve.
+  template <class Locate>
+  HWY_INLINE bool split_errors(Locate locate) {
+    UnsignedVector max_tokens = broadcast(0);
     const std::size_t row_count = row_count_;
     for (std::size_t row = 0; row < row_count; row += kLaneCount) {
       const UnsignedVector errors = load_words(&errors_[row]);
       const auto [tokens, offsets, offset_bits] = split_magnitudes(get_magnitudes(errors));
-      store_words(table.look_up(load_words(&leaves_[row]), tokens), &units_[row]);
+      max_tokens = hn::Max(max_tokens, tokens);
+      store_words(locate(load_words(&leaves_[row]), tokens), &bounds_[row]);
       store_words((offsets + offsets) | hn::ShiftRight<31>(errors), &raw_bits_[row]);
       store_words(offset_bits + hn::Min(tokens, broadcast(1)), &raw_bit_counts_[row]);
+    }
+    return !is_any(is_greater(max_tokens, broadcast(kHalfCurveSize - 2)));
+  }
+
+  // Permutations and scalar loads are both quicker than a gather.
+  HWY_INLINE void compute_symbols(const ValueModel& model) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+    const StartRegisters registers(curves_, model);
+    if (HWY_LIKELY(split_errors([&](UnsignedVector leaves, UnsignedVector tokens)
+                                    HWY_ATTR { return registers.look_up(leaves, tokens); }))) {
+      return;
+    }
+#endif
+    constexpr unsigned kCurveSize = 2 * kHalfCurveSize;
+    const bool are_tokens_low =
+        split_errors([](UnsignedVector leaves, UnsignedVector tokens) HWY_ATTR {
+          return hn::ShiftLeft<std::countr_zero(kCurveSize)>(leaves) + tokens;
+        });
+    const hn::CappedTag<std::uint16_t, kHalfCurveSize> tag;
+    alignas(64) std::array<std::uint16_t, kMaxLeafCount * kCurveSize> starts;
+    for (std::size_t leaf = 0; leaf <= model.threshold_count; ++leaf) {
+      for (unsigned token = 0; token < (are_tokens_low ? kHalfCurveSize : kCurveSize);
+           token += hn::MaxLanes(tag)) {
+        hn::Store(compute_token_starts(tag, curves_, model.distributions[leaf], token), tag,
+                  &starts[leaf * kCurveSize + token]);
+      }
+    }
+    const std::size_t row_count = row_count_;
+    for (std::size_t first = 0; first < row_count; first += kLaneCount) {
+#pragma GCC unroll 16
+      for (std::size_t row = first; row < first + kLaneCount; ++row) {
+        Word bounds = 0;
+        std::memcpy(&bounds, &starts[static_cast<Word>(bounds_[row])], sizeof bounds);
+        asm("" : "+r"(bounds));  // Prevents assembling vectors, which takes more instructions.
+        bounds_[row] = static_cast<std::int32_t>(bounds);
+      }
     }
   }
 
@@ -226,27 +218,27 @@ class BatchPacker {
   HWY_INLINE void append_symbols(unsigned next_bit_count) {
     const OpenIntervals& previous = *open_;
     open_ = &buffers_[open_ == buffers_.data() ? 1 : 0];
-    const WideTag tag;
-    const auto find_narrow = [&](WideVector widths) HWY_ATTR {
-      return (widths & hn::Set(tag, 0 - (kMinIntervalWidth << next_bit_count))) == hn::Zero(tag);
-    };
-    if (hn::AllFalse(tag, find_narrow(multiply_intervals(previous, *open_)))) {
+    const std::uint64_t min_width = kMinIntervalWidth << next_bit_count;
+    if (!multiply_intervals(previous, *open_, min_width)) {
       return;
     }
+    const WideTag tag;
     const std::size_t index_count = (row_count_ + kLaneCount - 1) / kLaneCount * kLaneCount;
     for (std::size_t first = 0; first < index_count; first += 64) {
       std::uint64_t bits = 0;
       for (std::size_t lane = 0; lane < std::min<std::size_t>(index_count - first, 64);
            lane += hn::Lanes(tag)) {
-        bits |= to_bits(tag, find_narrow(hn::Load(tag, &open_->widths[first + lane]))) << lane;
+        const WideVector widths = hn::Load(tag, &open_->widths[first + lane]);
+        bits |= to_bits(tag, (widths & hn::Set(tag, 0 - min_width)) == hn::Zero(tag)) << lane;
       }
       for_each_bit(bits, first, [&](std::size_t index) HWY_ATTR {
         if (const std::size_t row = locate_row(index);
             open_->widths[index] < kMinIntervalWidth && row < row_count_) [[unlikely]] {
           open_->lows[index] = previous.lows[index];
           open_->widths[index] = previous.widths[index];
-          const auto units = static_cast<Word>(units_[row]);
-          append_units(index, units & UINT16_MAX, units >> 16, kFrequencyBits);
+          const Word start = static_cast<Word>(bounds_[row]) & UINT16_MAX;
+          append_units(index, start, (static_cast<Word>(bounds_[row]) >> 16) - start,
+                       kFrequencyBits);
           append_units(index, raw_bits_[row], 1, raw_bit_counts_[row]);
         }
         make_room(index, next_bit_count);
@@ -254,29 +246,34 @@ class BatchPacker {
     }
   }
 
-  // Returns the least widths.
+  // Returns true if some width of `result` is below `min_width`.
 #if HWY_TARGET == HWY_SCALAR
-  WideVector multiply_intervals(const OpenIntervals& previous, OpenIntervals& result) const {
-    static_cast<void>(previous);
+  static bool multiply_intervals(const OpenIntervals& /*previous*/, OpenIntervals& result,
+                                 std::uint64_t /*min_width*/) {
     result.widths.fill(0);
-    return hn::Zero(WideTag());
+    return true;
   }
 #else
-  HWY_INLINE WideVector multiply_intervals(const OpenIntervals& previous,
-                                           OpenIntervals& result) const {
+  HWY_INLINE bool multiply_intervals(const OpenIntervals& previous, OpenIntervals& result,
+                                     std::uint64_t min_width) const {
     const WideTag tag;
     const std::size_t row_count = row_count_;
-    // `right` is below 2^32.
-    const auto multiply = [&](WideVector left, WideVector right) HWY_ATTR {
+    const WideVector low_half = hn::Set(tag, UINT32_MAX);
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+    const auto select_low = [&](WideVector pairs) HWY_ATTR { return pairs & low_half; };
+    const auto multiply = [](WideVector left, WideVector right) HWY_ATTR {
       return WideVector{_mm512_mullo_epi64(left.raw, right.raw)};
+    };
 #else
+    // The product ignores the high half of `right`.
+    const auto select_low = [](WideVector pairs) HWY_ATTR { return pairs; };
+    const auto multiply = [](WideVector left, WideVector right) HWY_ATTR {
       const auto factors = hn::BitCast(UnsignedTag(), right);
       return hn::MulEven(hn::BitCast(UnsignedTag(), left), factors) +
              hn::ShiftLeft<32>(
                  hn::MulEven(hn::BitCast(UnsignedTag(), hn::ShiftRight<32>(left)), factors));
-#endif
     };
+#endif
     const auto multiply_half = [&](std::size_t first, WideVector starts, WideVector frequencies,
                                    WideVector raw_bits, WideVector raw_bit_counts) HWY_ATTR {
       const WideVector units =
@@ -288,22 +285,25 @@ class BatchPacker {
       hn::Store(widths, tag, &result.widths[first]);
       return widths;
     };
-    const WideVector low_half = hn::Set(tag, UINT32_MAX);
-    const WideVector low_quarter = hn::Set(tag, UINT16_MAX);
-    WideVector least_widths = hn::Set(tag, kWholeInterval.width);
+    const WideVector limits = hn::Set(tag, min_width);
+    WideVector narrow_bits = hn::Zero(tag);
     for (std::size_t row = 0; row < row_count; row += kLaneCount) {
-      const WideVector units = hn::BitCast(tag, load_words(&units_[row]));
+      const UnsignedVector bounds = load_words(&bounds_[row]);
+      const WideVector starts = hn::BitCast(tag, bounds & broadcast(UINT16_MAX));
+      const WideVector frequencies =
+          hn::BitCast(tag, hn::ShiftRight<16>(bounds) - hn::BitCast(UnsignedTag(), starts));
       const WideVector raw_bits = hn::BitCast(tag, load_words(&raw_bits_[row]));
       const WideVector counts = hn::BitCast(tag, load_words(&raw_bit_counts_[row]));
-      const WideVector even_widths =
-          multiply_half(row, units & low_quarter, hn::ShiftRight<16>(units) & low_quarter,
-                        raw_bits & low_half, counts & low_half);
+      const WideVector even_widths = multiply_half(row, select_low(starts), select_low(frequencies),
+                                                   select_low(raw_bits), counts & low_half);
       const WideVector odd_widths = multiply_half(
-          row + kLaneCount / 2, hn::ShiftRight<32>(units) & low_quarter, hn::ShiftRight<48>(units),
+          row + kLaneCount / 2, hn::ShiftRight<32>(starts), hn::ShiftRight<32>(frequencies),
           hn::ShiftRight<32>(raw_bits), hn::ShiftRight<32>(counts));
-      least_widths = hn::Min(least_widths, hn::Min(even_widths, odd_widths));
+      // The top bit is set if the subtraction borrows.
+      narrow_bits = narrow_bits | hn::AndNot(even_widths, even_widths - limits) |
+                    hn::AndNot(odd_widths, odd_widths - limits);
     }
-    return least_widths;
+    return !hn::AllTrue(tag, hn::ShiftRight<63>(narrow_bits) == hn::Zero(tag));
   }
 #endif
 
@@ -361,7 +361,7 @@ class BatchPacker {
   OpenIntervals* open_ = buffers_.data();
   RowArray<std::int32_t> leaves_;  // Or, before them, the features.
   RowArray<std::int32_t> errors_;  // Or the regressors.
-  RowArray<std::int32_t> units_;   // See UnitTable::look_up.
+  RowArray<std::int32_t> bounds_;  // The start of a token, and in the upper half that of the next.
   RowArray<std::int32_t> raw_bits_;
   RowArray<std::int32_t> raw_bit_counts_;
 };

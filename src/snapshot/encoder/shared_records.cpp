@@ -203,9 +203,8 @@ void SharedRecords::encode_batch(const TypePlan& type, RecordClass record_class,
     }
   }
   const std::uint16_t* const row_slots = builder_.get_slots().data();
-  pack_records(
-      format, tables_->prepare_table(table_index, rows, row_slots), rows,
-      row_slots, sets_[locate_set(record_class, age)].intervals + type.range.first_index, pieces_);
+  pack_records(format, tables_->prepare_table(table_index, rows, row_slots), rows, row_slots,
+               sets_[locate_set(record_class, age)].intervals + type.range.first_index, pieces_);
 }
 
 }  // namespace tickwire

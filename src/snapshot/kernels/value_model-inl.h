@@ -80,12 +80,15 @@ HWY_INLINE TokenLanes split_magnitudes(UnsignedVector magnitudes) {
           offset_bits};
 }
 
+// Nearly all errors have a token in the first half.
+inline constexpr unsigned kHalfCurveSize = (kTokenCount + 1) / 2;
+
 // Returns Distribution::get_token_start of the tokens from `first_token` on, as 16-bit lanes.
 template <class Tag>
 HWY_INLINE hn::Vec<Tag> compute_token_starts(Tag tag, const CurveTable& curves,
                                              Distribution distribution, unsigned first_token) {
   static_assert(kFrequencyBits == 15);
-  const auto tokens = hn::Iota(tag, static_cast<std::uint16_t>(first_token));
+  const auto tokens = hn::Iota(tag, 0) + hn::Set(tag, static_cast<std::uint16_t>(first_token));
   const auto units =
       hn::MulHigh(hn::LoadU(tag, &curves[distribution.curve][first_token]),
                   hn::Set(tag, static_cast<std::uint16_t>(2 * distribution.get_curve_share())));
