@@ -37,6 +37,23 @@ TEST(SendBudgetTest, OneLateDatagramInAnOutageKeepsTheSendRateButASecondSampleLo
   EXPECT_LT(budget.get_rate(), 0.6 * sample.send_rate);
 }
 
+TEST(SendBudgetTest, DelayOfOneFrameIsAQueueOnlyOnALinkThatLimitsTheSender) {
+  for (const bool is_limited : {false, true}) {
+    SendBudget budget;
+    LinkEstimator estimator;
+    if (is_limited) {
+      budget.mark_limited();
+    }
+    budget.handle_sample({.duration = 100ms,
+                          .queue_delay = 19ms,
+                          .jitter = 1ms,
+                          .send_rate = 70'000,
+                          .delivery_rate = 70'000},
+                         estimator);
+    EXPECT_EQ(budget.get_rate() < SendBudget::kInitialRate, is_limited);
+  }
+}
+
 TEST(SendBudgetTest, LossOnALinkThatPassesBurstsFasterIsNoOverflow) {
   SendBudget budget;
   LinkEstimator estimator;

@@ -22,6 +22,9 @@ constexpr double kMaxBlockLossDecrease = 0.25;
 constexpr Duration kMaxOverflowSampleDuration = 300ms;
 
 constexpr Duration kMinQueueThreshold = 10ms;
+// A client that polls once per frame, at about the tick rate, adds a delay that changes too slowly
+// to count as jitter. On a link with spare capacity, a smaller delay than this is no queue.
+constexpr Duration kMaxPollingDelay = 18ms;
 constexpr Duration kMaxReorderDelay = 60ms;
 constexpr double kMaxOutageDeliveryShare = 0.6;
 constexpr double kOverrunFactor = 3;
@@ -57,7 +60,9 @@ void SendBudget::assume_rate(double rate) {
 void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimator) {
   // The base delay may be that of a tiny datagram, and a full one takes longer on an idle link too.
   const Duration queue_delay = sample.queue_delay - from_seconds(kMaxDatagramBytes / rate_);
-  const Duration threshold = kMinQueueThreshold + 2 * sample.jitter;
+  const bool has_spare_capacity = !was_limited_ && !is_near_capacity(sample);
+  const Duration threshold =
+      std::max(kMinQueueThreshold + 2 * sample.jitter, has_spare_capacity ? kMaxPollingDelay : 0ns);
   bool is_congested = queue_delay > threshold;
   if (!is_congested) {
     constant_delay_period_.reset();
