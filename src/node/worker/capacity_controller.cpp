@@ -67,7 +67,8 @@ void CapacityController::update() {
   update_demand();
   balancer_.update();
   const StandbyRank rank = get_rank();
-  context_.seeding_budget.set_behind(!std::exchange(has_idle_time_, false) || rank.is_behind);
+  const bool has_idle_time = std::exchange(has_idle_time_, false) && !rank.is_behind;
+  context_.seeding_budget.set_idle_share(has_idle_time ? 1 - rank.get_load() : 0);
   for (const auto& match : matches_) {
     match->set_rank(rank);
   }
