@@ -27,6 +27,17 @@ TEST(FailoverTest, NewPrimarySendsADeltaWithoutWaitingForTheClient) {
   EXPECT_EQ(cluster.get_primary().gateway.get_stats().empty_baseline_count, 0);
 }
 
+// The inherited baseline ages by two round trips before the first acknowledgement.
+TEST(FailoverTest, NewPrimarySkipsNoSnapshotOfAClientWithALongRoundTrip) {
+  SessionCluster cluster;
+  SessionClient& client = cluster.join_client("alice", make_clean_link(250));
+  cluster.run_for(5s);
+  cluster.fail_over();
+  cluster.run_for(1s);
+  const ViewRecord& first = find_first_view(client, 2);
+  EXPECT_EQ(&client.views.back() - &first, client.views.back().tick - first.tick);
+}
+
 TEST(FailoverTest, InputsAndEventsSurviveTwoFailoversOnBurstyLinks) {
   SessionCluster cluster(make_spec(200, 2));
   for (int index = 0; index < 4; ++index) {

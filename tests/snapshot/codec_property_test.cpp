@@ -19,6 +19,8 @@ struct Conditions {
   double failover_probability = 0;
   double skip_probability = 0;  // Of a client's snapshot, before it is encoded.
   std::uint8_t depth = 0;
+  // Of a failover after a tick's snapshots, whose new encoder may inherit the clients' baselines.
+  double inheritance_probability = 0;
 };
 
 struct Snapshot {
@@ -66,6 +68,11 @@ class Simulation {
       for (Session& session : sessions_) {
         deliver_messages(session);
       }
+      if (conditions_.inheritance_probability > 0 &&
+          random_.draw_bool(conditions_.inheritance_probability)) {
+        encoder_.emplace(history_);
+        promotion_tick_ = world_.get_tick() + 1;
+      }
       history_.begin_step(world_);
       source_.step();
     }
@@ -91,10 +98,11 @@ class Simulation {
         continue;
       }
       const std::optional<Tick> tick = sessions_[viewer].acknowledged_tick;
-      requests.push_back({viewer,
-                          tick && history_.has_baseline(*tick) ? tick : std::nullopt,
-                          conditions_.depth != 0 ? tick : std::nullopt,
-                          {conditions_.depth}});
+      requests.push_back(
+          {viewer,
+           tick && history_.has_baseline(*tick) ? tick : std::nullopt,
+           conditions_.depth != 0 || conditions_.inheritance_probability > 0 ? tick : std::nullopt,
+           {.depth = conditions_.depth, .may_inherit_baseline = true}});
     }
     encoder_->encode(requests, payloads_);
     for (const SnapshotRequest& request : requests) {
@@ -205,6 +213,20 @@ TEST(CodecPropertyTest, SkippedTicksAndFoldedChunksDecodeToTheProjectedView) {
                            .skip_probability = generate_int(0, 60) / 100.0,
                            .depth = static_cast<std::uint8_t>(generate_int(2, 6))});
     simulation.run(200);
+    RC_ASSERT(simulation.get_delta_count() > 20);
+  });
+}
+
+TEST(CodecPropertyTest, StreamsThatStartAtInheritedBaselinesDecodeToTheProjectedView) {
+  check_property(60, [] {
+    Simulation simulation(generate_int(0, 1 << 30),
+                          {.loss_probability = generate_int(0, 60) / 100.0,
+                           .min_delay_ticks = generate_int(0, 8),
+                           .jitter_ticks = generate_int(0, 1) * generate_int(1, 8),
+                           .skip_probability = generate_int(0, 1) * 0.3,
+                           .depth = static_cast<std::uint8_t>(generate_int(0, 1) * 4),
+                           .inheritance_probability = generate_int(1, 20) / 100.0});
+    simulation.run(150);
     RC_ASSERT(simulation.get_delta_count() > 20);
   });
 }

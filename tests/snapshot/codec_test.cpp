@@ -375,6 +375,30 @@ TEST_F(CodecTest, NewEncoderStartsWithThePreviousDivision) {
   EXPECT_TRUE(decoder.decode(22, 19, encode_delta(encoder.get_division())).is_ok());
 }
 
+TEST_F(CodecTest, NewEncoderStartsItsStreamAtABaselineThatTheClientHasPassed) {
+  const auto change_world = [&] { world.set(spawn_unit(world, 1), yaw, 7); };
+  deliver(std::nullopt);
+  for (Tick tick = 1; tick <= 4; ++tick) {
+    change_world();
+    deliver(tick - 1);
+  }
+  SnapshotEncoder successor(history);
+  const auto encode_on_successor = [&](Tick baseline) {
+    change_world();
+    Snapshot snapshot = encode(baseline);
+    snapshot.payload.clear();
+    SnapshotRequest request{0, baseline, baseline, {.depth = 1, .may_inherit_baseline = true}};
+    successor.encode({&request, 1}, snapshot.payload);
+    const std::byte window_code = snapshot.payload.at(sizeof(std::uint32_t));
+    EXPECT_NE(window_code, std::byte{0}) << "the chunk is standalone";
+    return snapshot;
+  };
+  encode_on_successor(2);  // It is lost.
+  EXPECT_EQ(decode(encode_on_successor(2)), StatusCode::kOk);
+  EXPECT_EQ(decode(encode_on_successor(2)), StatusCode::kOk);
+  EXPECT_EQ(decode(encode_on_successor(6)), StatusCode::kOk);
+}
+
 TEST_F(CodecTest, SnapshotAfterMoreLossesThanItsDepthIsCompletedByTheNextOnes) {
   Random random(1);
   const auto encode_change = [&](Tick baseline) {

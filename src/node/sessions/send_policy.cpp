@@ -350,7 +350,9 @@ SnapshotPlan SendPolicy::choose_preferred_snapshot(const TickHistory& history,
   if (!baseline || !history.has_baseline(*baseline)) {
     return {};
   }
-  const Tick max_age = context_.count_ticks(link.round_trip_time + kStaleBaselineMargin);
+  const Tick max_age = context_.count_ticks(
+      (link.round_trip_time > 0s ? link.round_trip_time : kInitialRoundTripTime) +
+      kStaleBaselineMargin);
   return {.kind = context_.match.get_tick() - *baseline > max_age ? SnapshotKind::kRecovery
                   : baseline == baseline_                         ? SnapshotKind::kAcknowledged
                                                                   : SnapshotKind::kChained,
@@ -408,7 +410,8 @@ Redundancy SendPolicy::choose_redundancy(const LinkState& link, const SnapshotPl
           .repair_size = is_overdue       ? repair_size
                          : fills_datagram ? target_size
                                           : std::uint16_t{0},
-          .target_size = target_size};
+          .target_size = target_size,
+          .may_inherit_baseline = allowance >= SendBudget::kInitialRate / context_.tick_rate};
 }
 
 Redundancy SendPolicy::choose_full_link_redundancy(const LinkState& link, const SnapshotPlan& plan,

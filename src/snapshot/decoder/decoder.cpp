@@ -1,5 +1,7 @@
 #include "snapshot/decoder/decoder.h"
 
+#include <cstring>
+
 #include "common/error.h"
 #include "common/prefetch.h"
 #include "snapshot/decoder/decoder_workspace.h"
@@ -102,8 +104,22 @@ struct SnapshotDecoder::State {
     return true;
   }
 
+  // True if the last log has other chunks after `baseline` than `parts`. A new primary starts its
+  // stream at a view of the previous one's, and does not fold those chunks.
+  [[nodiscard]] bool is_log_superseded(Tick baseline, const PayloadParts& parts) const {
+    const ChunkLog& log = logs.back();
+    const ByteSpan known =
+        std::span(log.bytes).subspan(log.find_boundaries(baseline).front().byte_end);
+    return parts.older_size == 0 && !known.empty() &&
+           (known.size() > parts.block.size() ||
+            std::memcmp(known.data(), parts.block.data(), known.size()) != 0);
+  }
+
   // Appends the bytes of the chunks that the last log lacks.
   Status receive_chunks(Tick tick, Tick baseline, const PayloadParts& parts) {
+    if (select_log(baseline) && is_log_superseded(baseline, parts)) {
+      logs.clear();
+    }
     if (!select_log(baseline)) {
       if (parts.older_size != 0) {
         return make_error(StatusCode::kNotFound, "the chunks since baseline {} are not retained",

@@ -97,13 +97,13 @@ Workspace& get_workspace() {
 }  // namespace
 
 struct SnapshotEncoder::State {
-  State(const TickHistory& history, ByteSpan previous_division)
+  State(const TickHistory& history, ByteSpan previous_division, Tick inherited_tick)
       : epoch(history.get_epoch()),
         division(history.get_plan()),
         classifier(history),
         floor_finder(history),
         tables(history.get_plan(), division.formats),
-        planner(history, division) {
+        planner(history, division, inherited_tick) {
     division.direct_blocks.reserve(history.get_plan().block_count);
     if (previous_division.empty()) {
       return;
@@ -166,7 +166,9 @@ struct SnapshotEncoder::State {
 };
 
 SnapshotEncoder::SnapshotEncoder(const TickHistory& history, ByteSpan division)
-    : history_(history), division_(division.begin(), division.end()) {}
+    : history_(history),
+      division_(division.begin(), division.end()),
+      inherited_tick_(history.get_epoch() != 0 ? history.get_newest_world().get_tick() : 0) {}
 
 SnapshotEncoder::~SnapshotEncoder() = default;
 
@@ -182,7 +184,7 @@ void SnapshotEncoder::encode(std::span<SnapshotRequest> requests, Bytes& output)
     if (state_ != nullptr) {
       division_.clear();
     }
-    state_ = std::make_unique<State>(history_, division_);
+    state_ = std::make_unique<State>(history_, division_, inherited_tick_);
   }
   const World& world = history_.get_newest_world();
   Workspace& workspace = get_workspace();

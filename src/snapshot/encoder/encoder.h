@@ -58,6 +58,7 @@ class SnapshotEncoder {
 
   const TickHistory& history_;
   Bytes division_;
+  Tick inherited_tick_;  // The newest tick at the construction.
   std::unique_ptr<State> state_;
 };
 

@@ -14,6 +14,9 @@ struct Redundancy {
   std::uint16_t repair_size = 0;
   // It repeats a little less if it then has this size, and so needs no second datagram.
   std::uint16_t target_size = 0;
+  // A new primary may start the stream at the baseline, and repeat all of it until the first
+  // acknowledgement. That takes a third of the time of standalone chunks, but more bytes.
+  bool may_inherit_baseline = false;
 };
 
 }  // namespace tickwire

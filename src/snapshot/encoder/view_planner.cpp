@@ -98,9 +98,11 @@ constexpr std::size_t kMinCostlyWindowBytes = 3000;
 
 }  // namespace
 
-ViewPlanner::ViewPlanner(const TickHistory& history, const ColumnDivision& division)
+ViewPlanner::ViewPlanner(const TickHistory& history, const ColumnDivision& division,
+                         Tick inherited_tick)
     : history_(history),
       division_(division),
+      inherited_tick_(inherited_tick),
       streams_(history.get_plan().layout->viewer_capacity),
       selection_(*history.get_plan().layout) {}
 
@@ -144,6 +146,7 @@ void ViewPlanner::plan_view(ClientView& view, const SnapshotRequest& request, Ch
     return;
   }
   trim_stream(view, request, window);
+  start_inherited_stream(view, request);
   plan_stream_chunk(view, window, lists);
   view.is_standalone = !request.baseline || view.stream_chunk.age == 0 ||
                        view.stream->find_boundaries(*request.baseline).empty() ||
@@ -159,16 +162,48 @@ void ViewPlanner::plan_view(ClientView& view, const SnapshotRequest& request, Ch
   }
 }
 
+// The first chunk must end at a tick that no earlier encoder has sent, because an acknowledgement
+// of that tick has to prove that the client has the chunk.
+void ViewPlanner::start_inherited_stream(const ClientView& view, const SnapshotRequest& request) {
+  ViewerStream& stream = *view.stream;
+  if (!stream.get_boundaries().empty() || !stream.seen.empty() || !request.baseline ||
+      request.baseline != request.acknowledged || !request.redundancy.may_inherit_baseline ||
+      *request.baseline > inherited_tick_ ||
+      history_.get_newest_world().get_tick() <= inherited_tick_) {
+    return;
+  }
+  stream.append_chunk(*request.baseline, {});
+  stream.mark_standalone();
+  stream.set_visible(select_baseline_objects(view));
+}
+
+ConstMaskSpan ViewPlanner::select_baseline_objects(const ClientView& view) {
+  const Tick baseline = history_.get_newest_world().get_tick() - view.age;
+  if (!rewound_ || rewound_->get_tick() < baseline) {
+    rewound_ = history_.get_newest_world();
+  }
+  if (rewound_->get_tick() != baseline) {
+    history_.rewind(*rewound_, baseline);
+  }
+  select_view_objects(*rewound_, history_.get_rule(), view.viewer, selection_);
+  return selection_.get_words();
+}
+
 void ViewPlanner::mark_takeover() {
   takeover_end_tick_ = history_.get_newest_world().get_tick() + kTakeoverTickCount;
 }
 
 bool ViewPlanner::is_window_costly(const ClientView& view, const SnapshotRequest& request) const {
+  if (history_.get_newest_world().get_tick() >= takeover_end_tick_ ||
+      view.age < kMinCostlyWindowAge) {
+    return false;
+  }
   const ViewerStream& stream = *view.stream;
-  return history_.get_newest_world().get_tick() < takeover_end_tick_ &&
-         view.age >= kMinCostlyWindowAge && request.redundancy.depth == 0 &&
-         stream.get_bytes_after(stream.find_boundaries(*request.baseline).front()).size() >
-             kMinCostlyWindowBytes;
+  const std::span boundaries = stream.find_boundaries(*request.baseline);
+  // Such a window is never folded, and a standalone chunk would be no smaller than its first chunk.
+  const bool is_inherited = *request.baseline <= inherited_tick_ && boundaries.size() > 1;
+  return (is_inherited || request.redundancy.depth == 0) &&
+         stream.get_bytes_after(boundaries[is_inherited ? 1 : 0]).size() > kMinCostlyWindowBytes;
 }
 
 void ViewPlanner::trim_stream(const ClientView& view, const SnapshotRequest& request,
@@ -244,15 +279,7 @@ void ViewPlanner::plan_standalone_chunk(ClientView& view, ChangeWindow& window, 
   if (view.age == 0) {
     std::ranges::fill(chunk.previous, 0);
   } else {
-    const Tick baseline = history_.get_newest_world().get_tick() - view.age;
-    if (!rewound_ || rewound_->get_tick() < baseline) {
-      rewound_ = history_.get_newest_world();
-    }
-    if (rewound_->get_tick() != baseline) {
-      history_.rewind(*rewound_, baseline);
-    }
-    select_view_objects(*rewound_, history_.get_rule(), view.viewer, selection_);
-    std::ranges::copy(selection_.get_words(), chunk.previous.begin());
+    std::ranges::copy(select_baseline_objects(view), chunk.previous.begin());
   }
   HWY_DYNAMIC_DISPATCH(compute_kept)
   (view.visible, chunk.previous.data(), window.get_replaced(view.age).data(), chunk.kept.data());

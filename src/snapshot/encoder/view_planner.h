@@ -27,8 +27,9 @@ struct ColumnDivision {
 // The streams of one match.
 class ViewPlanner {
  public:
-  // The arguments must outlive the planner.
-  ViewPlanner(const TickHistory& history, const ColumnDivision& division);
+  // The references must outlive the planner. No earlier encoder has sent a tick after
+  // `inherited_tick`.
+  ViewPlanner(const TickHistory& history, const ColumnDivision& division, Tick inherited_tick);
 
   // For a few seconds from now, the stream's tables are rough. A long window is then replaced by a
   // standalone chunk, which is smaller.
@@ -44,6 +45,9 @@ class ViewPlanner {
  private:
   void trim_stream(const ClientView& view, const SnapshotRequest& request,
                    ChangeWindow& window) const;
+  void start_inherited_stream(const ClientView& view, const SnapshotRequest& request);
+  // The result is valid until the next selection.
+  ConstMaskSpan select_baseline_objects(const ClientView& view);
   [[nodiscard]] bool is_window_costly(const ClientView& view, const SnapshotRequest& request) const;
   void plan_stream_chunk(ClientView& view, ChangeWindow& window, ViewLists& lists) const;
   void plan_standalone_chunk(ClientView& view, ChangeWindow& window, ViewLists& lists);
@@ -51,6 +55,7 @@ class ViewPlanner {
 
   const TickHistory& history_;
   const ColumnDivision& division_;
+  Tick inherited_tick_;
   std::vector<std::optional<ViewerStream>> streams_;
   Tick takeover_end_tick_ = 0;
   ObjectMask selection_;

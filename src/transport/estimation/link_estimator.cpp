@@ -24,7 +24,6 @@ constexpr Duration kUnreportedInterruption = 300ms;
 constexpr Duration kLongInterruption = 400ms;
 // The minimum rate applies again a second after an interruption, whose end the server learns late.
 constexpr Duration kInterruptionMemory = 600ms;
-constexpr Duration kInitialRoundTripTime = 250ms;
 // To follow clock drift, the base delay rises by the time that passes over one of these divisors.
 // The fast rise would also absorb a standing queue, so it applies only while the link has room.
 constexpr int kSlowRiseDivisor = 4096;

@@ -13,6 +13,9 @@ inline Duration get_transfer_time(std::size_t byte_count, double rate) {
   return std::chrono::nanoseconds(static_cast<std::int64_t>(nanoseconds));
 }
 
+// Assumed until a round trip has been measured, as by a new primary.
+inline constexpr Duration kInitialRoundTripTime = 250ms;
+
 // What a link does with the datagrams that it cannot deliver in time.
 enum class LinkKind : std::uint8_t {
   kSteady,    // It loses them.
