@@ -182,7 +182,6 @@ TEST(CapacityPolicyTest, ReserveLowersNoRateUnlessRefusalsAreExpected) {
   input.expects_refusals = false;
   const CapacityPlan plan = plan_capacity(input);
   EXPECT_EQ(plan.snapshot_rate_limit, 42);  // The highest that fits.
-  EXPECT_TRUE(plan.is_nearly_full);
   EXPECT_EQ(plan.headroom.new_work, 0);
 }
 

@@ -67,7 +67,7 @@ int interpolate_rate(int low_rate, int full_rate, double share) {
 
 void plan_rate(const CapacityInput& input, double committed_load, CapacityPlan& plan) {
   const int full_rate = input.admitted.hosted.get_max_tick_rate();
-  // Before a refusal, the ramp's slope is steeper than that of `find_fitting_rate`, so it is the
+  // Between refusals, the ramp's slope is steeper than that of `find_fitting_rate`, so it is the
   // lower of the two only near kMinSnapshotRate. That leaves CPU time unused, so otherwise the ramp
   // keeps only the slack for a worker that has nearly no snapshot left to drop.
   const UnitCosts& costs = input.steady_costs;
@@ -151,7 +151,6 @@ CapacityPlan plan_capacity(const CapacityInput& input) {
   plan.is_highly_loaded = costs.project_load(input.current.hosted, kMaxSnapshotRateLimit) >
                           (input.was_highly_loaded ? kHighLoadEnd : kHighLoadStart);
   plan.headroom = get_headroom(input, committed_load);
-  plan.is_nearly_full = committed_load > kRampStartLoad;
   plan.admitted_load = costs.project_load(input.admitted.hosted, kMaxSnapshotRateLimit);
   plan.spare_capacity = std::max(kRampStartLoad - plan.admitted_load, 0.0);
   plan_backlog(input, plan);

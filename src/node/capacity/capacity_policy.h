@@ -24,7 +24,7 @@ struct CapacityInput {
   Workload admitted;  // Adds the seats of new matches whose players have not joined yet.
   // The players of a burst of new matches are still joining, which raises even the steady costs.
   bool has_creation_burst = false;
-  // The nearly full worker is being asked for new work, so it may have to refuse some.
+  // The worker has recently refused new work, so it will probably be asked for more.
   bool expects_refusals = true;
   // It lowers the snapshot rate, but causes no refusal and no handover.
   double flood_load = 0;
@@ -58,8 +58,7 @@ struct CapacityPlan {
   bool is_highly_loaded = false;
   bool coalesces_events = false;
   Headroom headroom;
-  bool is_nearly_full = false;  // Little `headroom.new_work` is left.
-  double admitted_load = 0;     // The load at the full rate once all admitted seats are occupied.
+  double admitted_load = 0;  // The load at the full rate once all admitted seats are occupied.
   // The load that new matches can add at the full rate with no risk of lowering it.
   double spare_capacity = 0;
   std::optional<HandoverReason> handover_reason;  // Set if a primary should move elsewhere.

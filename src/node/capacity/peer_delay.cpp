@@ -193,6 +193,16 @@ void PeerDelay::record_stall(TimePoint now) {
   }
 }
 
+void PeerDelay::record_long_stall(TimePoint now) {
+  if (std::exchange(long_stall_time_, now) > now - kSlownessMemory) {
+    mark_slow(now + kSlownessMemory, now);
+  }
+}
+
+bool PeerDelay::is_persistently_slow(TimePoint now) const {
+  return slow_end_time_ > now + kMinSlownessMemory;
+}
+
 bool PeerDelay::was_slow_just_now(TimePoint now) const {
   return mark_time_ >= now - kMinSlownessMemory;
 }

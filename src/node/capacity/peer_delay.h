@@ -39,6 +39,9 @@ class PeerDelay {
   void record_takeover(TimePoint now);
   // This worker has not run for about as long as causes a takeover.
   void record_stall(TimePoint now);
+  // This worker has not run for so long that its standbys have been removed. If that repeats, it
+  // counts as slow, or it would look idle and get them back.
+  void record_long_stall(TimePoint now);
   // Call about ten times a second.
   void update(TimePoint now);
 
@@ -65,6 +68,8 @@ class PeerDelay {
   [[nodiscard]] bool was_slow_recently(TimePoint now) const;
   // True until the shortest such time has passed since the last evidence.
   [[nodiscard]] bool was_slow_just_now(TimePoint now) const;
+  // True if `was_slow_recently` will outlast that time, because the fault has lasted or returned.
+  [[nodiscard]] bool is_persistently_slow(TimePoint now) const;
   // True while more probes are needed to confirm or refute a suspicion of slowness.
   [[nodiscard]] bool needs_probes(TimePoint now) const {
     return slowness_score_ > 0 || has_queue(now);
@@ -112,6 +117,7 @@ class PeerDelay {
   TimePoint slow_start_time_ = TimePoint::min();  // Of the current series of marks.
   TimePoint slow_end_time_ = TimePoint::min();    // Of `was_slow_recently`.
   TimePoint takeover_time_ = TimePoint::min();    // The last one.
+  TimePoint long_stall_time_ = TimePoint::min();  // The last one.
 };
 
 }  // namespace tickwire

@@ -10,8 +10,8 @@ namespace {
 // The minimum time from a reported decrease of the rate to the next increase, in which the costs at
 // the lower rate are measured.
 constexpr Duration kRaiseDelay = 500ms;
-// A nearly full worker that has been asked for new work expects more for this long.
-constexpr Duration kNewWorkMemory = 30s;
+// A worker that has refused new work expects further refusals for this long.
+constexpr Duration kRefusalPeriod = 30s;
 // The one-time work of a match, for its record, its initial checkpoints and its first code tables,
 // and that of a join, for its token, its handshake and its first snapshots.
 constexpr Duration kCreationCost = 10ms;
@@ -227,15 +227,15 @@ bool CapacityController::has_capacity(const ReplicaDescription& replica) const {
 }
 
 bool CapacityController::admit_demand(const Demand& demand, double Headroom::* headroom) {
-  if (headroom == &Headroom::new_work && plan_.is_nearly_full) {
-    refusal_period_end_time_ = context_.get_now() + kNewWorkMemory;
-  }
   if (can_fit(demand, headroom)) {
     return true;
   }
   if (can_fit_without_expired_costs(demand, headroom)) {
     discard_expired_costs(get_peer_snapshot_cost());
     return true;
+  }
+  if (headroom == &Headroom::new_work) {
+    refusal_period_end_time_ = context_.get_now() + kRefusalPeriod;
   }
   hold_minimum_rate();
   return false;

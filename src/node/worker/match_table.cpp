@@ -11,8 +11,10 @@ namespace {
 constexpr Duration kReferralPeriod = 1s;
 // Until the cost of the game has been measured, a worker creates only this many matches.
 constexpr std::ptrdiff_t kMaxUncalibratedPrimaryCount = 2;
-// A slow machine ranks behind every worker that is not overloaded.
+// A slow machine ranks behind every worker that is not overloaded, and behind those too if it stays
+// slow.
 constexpr double kSlowMachineScore = 100;
+constexpr double kPersistentlySlowMachineScore = 1000;
 constexpr Duration kCalibrationTimeout = 1500ms;
 // A new standby's fork, checkpoint and catch-up compete with the worker for about this long.
 constexpr Duration kStandbyStartDuration = 250ms;
@@ -122,6 +124,7 @@ double MatchTable::get_placement_score(const ReplicaDescription& replica) const 
       policy_ != HostingPolicy::kAll || now < context_.load_failure_end_time;
   return compute_placement_score(replica, directory_, correlated_traffic, load) +
          (context_.peer_delay.was_slow_recently(now) ? kSlowMachineScore : 0) +
+         (context_.peer_delay.is_persistently_slow(now) ? kPersistentlySlowMachineScore : 0) +
          (is_last_resort ? kLastResortScore : 0) + (is_draining(policy_) ? kLeavingScore : 0);
 }
 

@@ -25,6 +25,9 @@ class Worker::Implementation final : private PeerReceiver {
     if (now - context.get_now() > context.options.failure_timeout * 2 / 5 &&
         matches.has_running_match()) {
       context.peer_delay.record_stall(now);
+      if (now - context.get_now() > context.options.failure_timeout) {
+        context.peer_delay.record_long_stall(now);
+      }
       context.stall_meter.record_stall(now - context.get_now(), now);
     }
     context.scheduler.set_now(now);
