@@ -39,7 +39,7 @@ static_assert(kDenseResiduals32 == kSparseResiduals + 3 &&
 // The number of words of a section that is a mask, and otherwise 0.
 inline std::size_t get_mask_size(const CodecPlan& plan, std::size_t section) {
   if (section == kChangedColumns) {
-    return plan.types.size();
+    return std::max<std::size_t>(plan.types.size(), 1);  // No record may be empty.
   }
   return section < kChangedColumns ? plan.block_count : 0;
 }
