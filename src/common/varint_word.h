@@ -1,5 +1,5 @@
-// Varints of ByteWriter and ByteReader without a branch on their length, for values whose length a
-// processor cannot predict. Both use ordinary loops for values of more than 28 bits.
+// Writes the varints of ByteWriter without a branch on their length, for values whose length a
+// processor cannot predict. It uses an ordinary loop for values of more than 28 bits.
 #pragma once
 
 #include "common/byte_stream.h"
@@ -17,20 +17,6 @@ inline std::byte* store_varint(std::uint64_t value, std::byte* output) {
                                  (value << 3 & 0x7f000000) | 0x808080U >> (24 - 8 * last_index));
   std::memcpy(output, &word, sizeof word);
   return output + last_index + 1;
-}
-
-inline std::uint64_t load_varint(ByteReader& reader) {
-  std::uint32_t word = 0x80808080;
-  if (const ByteSpan bytes = reader.get_remaining(); bytes.size() >= sizeof word) {
-    std::memcpy(&word, bytes.data(), sizeof word);
-  }
-  const std::uint32_t end_bits = ~word & 0x80808080;
-  if (end_bits == 0) [[unlikely]] {
-    return reader.read_varint();
-  }
-  reader.read_bytes(std::countr_zero(end_bits) / 8 + 1);
-  word &= end_bits ^ (end_bits - 1);
-  return (word & 0x7f) | (word >> 1 & 0x3f80) | (word >> 2 & 0x1fc000) | (word >> 3 & 0xfe00000);
 }
 
 }  // namespace tickwire

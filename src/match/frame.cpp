@@ -4,7 +4,7 @@
 #include <tuple>
 
 #include "common/error.h"
-#include "common/varint_word.h"
+#include "match/frame_inputs.h"
 
 namespace tickwire {
 namespace {
@@ -20,7 +20,8 @@ constexpr int kKindShift = 6;
 constexpr unsigned kBackendRequestFlag = 1;
 constexpr unsigned kReservationsFlag = 2;
 // The last FrameKind of each format version, from kOldestFrameFormatVersion on.
-constexpr std::array kLastKinds{FrameKind::kInput, FrameKind::kFullState, FrameKind::kAbort};
+constexpr std::array kLastKinds{FrameKind::kInput, FrameKind::kFullState, FrameKind::kAbort,
+                                FrameKind::kAbort};
 constexpr std::size_t kMaxViewerCount = kMaxPlayerCount + kMaxSpectatorCount;
 
 // Returns the flags.
@@ -48,98 +49,6 @@ std::uint8_t read_header(ByteReader& reader, FrameHeader& header) {
   header.has_events = (flags & kEventsFlag) != 0;
   header.is_last = (flags & kLastFlag) != 0;
   return flags;
-}
-
-// Returns the number of leading input fields that are nonzero in any input.
-std::size_t count_used_fields(std::span<const FrameInput> inputs) {
-  Input combined;
-  for (const FrameInput& entry : inputs) {
-    for (std::size_t field = 0; field < kMaxInputFieldCount; ++field) {
-      combined.values[field] |= entry.input.values[field];
-    }
-  }
-  std::size_t count = kMaxInputFieldCount;
-  while (count > 0 && combined.values[count - 1] == 0) {
-    --count;
-  }
-  return count;
-}
-
-void write_inputs(ByteWriter& writer, const Frame& frame) {
-  const std::size_t field_count = count_used_fields(frame.inputs);
-  write_values(writer, frame.inputs.size(), field_count);
-  constexpr std::ptrdiff_t kMaxEntryBytes = (kMaxInputFieldCount + 5) * kMaxVarintBytes;
-  std::array<std::byte, 8 * kMaxEntryBytes> buffer;
-  std::byte* end = buffer.data();
-  const auto flush_buffer = [&] {
-    writer.write_bytes({buffer.data(), std::exchange(end, buffer.data())});
-  };
-  PlayerIndex previous_player = 0;
-  for (const FrameInput& entry : frame.inputs) {
-    if (end - buffer.data() > std::ssize(buffer) - kMaxEntryBytes) {
-      flush_buffer();
-    }
-    const auto player_step = static_cast<PlayerIndex>(entry.player - previous_player);
-    previous_player = entry.player;
-    end = store_varint(player_step * 2U + (entry.command ? 1U : 0U), end);
-    end = store_varint(entry.sequence, end);
-    if (entry.command) {
-      flush_buffer();
-      writer.write_sized_bytes(*entry.command);
-      continue;
-    }
-    const ViewTime& time = entry.view_time;
-    end = store_varint(frame.tick - time.to_tick, end);
-    end = store_varint(
-        2 * (time.to_tick - time.from_tick) + (entry.entered_indices.empty() ? 0 : 1), end);
-    if (!entry.entered_indices.empty()) {
-      flush_buffer();
-      write_values(writer, entry.entered_indices);
-    }
-    *end++ = std::byte{time.fraction};
-    for (std::size_t field = 0; field < field_count; ++field) {
-      end = store_varint(encode_zigzag(entry.input.values[field]), end);
-    }
-  }
-  flush_buffer();
-}
-
-void read_inputs(ByteReader& reader, std::uint8_t version, Frame& frame) {
-  std::size_t count = read_element_count(reader);
-  const std::uint64_t field_count = reader.read_varint();
-  if (field_count > kMaxInputFieldCount) {
-    reader.fail();
-  }
-  std::uint64_t player = 0;
-  std::uint64_t code_bits = 0;
-  for (; count > 0 && reader.is_ok(); --count) {
-    FrameInput& entry = frame.inputs.emplace_back();
-    const std::uint64_t tag = reader.read_varint();
-    player += tag / 2;
-    entry.player = static_cast<PlayerIndex>(player);
-    entry.sequence = load_varint(reader);
-    if (tag % 2 != 0) {
-      read_values(reader, entry.command.emplace());
-    } else {
-      entry.view_time.to_tick = frame.tick - reader.read_varint();
-      // From version 3 on, the lowest bit says that the entered objects follow.
-      const std::uint64_t interval = reader.read_varint() * (version >= 3 ? 1 : 2);
-      entry.view_time.from_tick = entry.view_time.to_tick - interval / 2;
-      if (interval % 2 != 0) {
-        read_values(reader, entry.entered_indices);
-      }
-      entry.view_time.fraction = reader.read_fixed<std::uint8_t>();
-      for (std::size_t field = 0; field < field_count; ++field) {
-        const std::uint64_t code = load_varint(reader);
-        code_bits |= code;
-        entry.input.values[field] = static_cast<std::int32_t>(decode_zigzag(code));
-      }
-    }
-    if (player >= kMaxViewerCount || code_bits > UINT32_MAX ||
-        (entry.command && entry.command->size() > kMaxPlayerCommandBytes)) {
-      reader.fail();
-    }
-  }
 }
 
 void read_round_trips(ByteReader& reader, Frame& frame) {
@@ -299,7 +208,7 @@ void encode_frame(const Frame& frame, Bytes& output) {
   if (!frame.reservations.empty()) {
     write_values(writer, frame.reservations);
   }
-  write_inputs(writer, frame);
+  write_frame_inputs(writer, frame);
   if (!frame.round_trips.empty()) {
     write_values(writer, frame.round_trips);
   }
@@ -338,7 +247,7 @@ Status decode_frame(ByteSpan bytes, Frame& frame) {
   if (header.has_reservations) {
     read_reservations(reader, frame);
   }
-  read_inputs(reader, ByteReader(bytes).read_fixed<std::uint8_t>(), frame);
+  read_frame_inputs(reader, ByteReader(bytes).read_fixed<std::uint8_t>(), frame);
   if ((flags & kRoundTripsFlag) != 0) {
     read_round_trips(reader, frame);
   }

@@ -13,9 +13,10 @@
 
 namespace tickwire {
 
-inline constexpr std::uint8_t kFrameFormatVersion = 3;
+inline constexpr std::uint8_t kFrameFormatVersion = 4;
 // Version 1 has only input frames, without round trips and the members of groups. Version 2
-// has no abort frames, command receipts, entered objects or `has_backend_request`.
+// has no abort frames, command receipts, entered objects or `has_backend_request`. Up to version 3,
+// inputs are varints.
 inline constexpr std::uint8_t kOldestFrameFormatVersion = 1;
 
 // Identifies the session that holds a seat. It contains no secret.

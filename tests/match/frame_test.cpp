@@ -55,6 +55,72 @@ TEST(FrameTest, FrameOfVersion2WithACommandDecodes) {
   EXPECT_EQ(decoded, (Frame{.tick = 7, .term = 1, .backend_commands = {"x"}, .first_event = 1}));
 }
 
+TEST(FrameTest, InputsOfEveryWidthAreRestored) {
+  Random random(3);
+  Frame decoded;
+  for (int round = 0; round < 2000; ++round) {
+    const auto draw_value = [&](int max_width) {
+      const int width = random.draw_int(0, max_width);
+      return width == 0 ? 0 : static_cast<std::int64_t>(random.draw_bits()) >> (64 - width);
+    };
+    Frame frame{.tick = static_cast<Tick>(draw_value(40))};
+    const int field_count = random.draw_int(0, kMaxInputFieldCount);
+    for (int player = random.draw_int(0, 191); player < 192; player += random.draw_int(0, 90)) {
+      FrameInput& entry = frame.inputs.emplace_back();
+      entry.player = static_cast<PlayerIndex>(player);
+      entry.sequence = static_cast<InputSequence>(draw_value(64));
+      if (random.draw_bool(0.2)) {
+        entry.command = Bytes(random.draw_int(0, 3), std::byte{9});
+        continue;
+      }
+      entry.view_time = {static_cast<Tick>(draw_value(64)), static_cast<Tick>(draw_value(64)),
+                         static_cast<std::uint8_t>(draw_value(8))};
+      entry.entered_indices.resize(random.draw_int(0, 2), 300);
+      for (int field = 0; field < field_count; ++field) {
+        entry.input.values[field] = static_cast<std::int32_t>(draw_value(32));
+      }
+    }
+    ASSERT_TRUE(decode_frame(encode(frame), decoded).is_ok()) << round;
+    ASSERT_EQ(decoded, frame) << round;
+  }
+}
+
+TEST(FrameTest, UnorderedOrOutOfRangeInputsAreRejected) {
+  Frame decoded;
+  for (const std::vector<FrameInput>& inputs :
+       {std::vector<FrameInput>{{.player = 2}, {.player = 1}},
+        {{.player = 192}},
+        {{.command = Bytes(kMaxPlayerCommandBytes + 1)}}}) {
+    EXPECT_FALSE(decode_frame(encode({.tick = 1, .inputs = inputs}), decoded).is_ok());
+  }
+}
+
+TEST(FrameTest, CorruptFrameIsRejectedOrHasValidPlayers) {
+  const Bytes bytes = encode(make_full_frame());
+  Frame decoded;
+  for (std::size_t offset = 0; offset < bytes.size(); ++offset) {
+    for (const int value : {0, 1, 8, 57, 64, 65, 127, 255}) {
+      Bytes corrupt = bytes;
+      corrupt[offset] = static_cast<std::byte>(value);
+      if (decode_frame(corrupt, decoded).is_ok() && !decoded.inputs.empty()) {
+        EXPECT_LT(std::ranges::max(decoded.inputs, {}, &FrameInput::player).player, 192);
+      }
+    }
+  }
+}
+
+TEST(FrameTest, FrameOfVersion3WithEnteredObjectsAndAPlayerCommandDecodes) {
+  // After the header: two inputs of one field. Player 1 has sequence 5, the view from tick 4 to 5
+  // with the entered object 9, fraction 17 and the value -2. Then it has the command "x".
+  constexpr std::array<std::uint8_t, 30> kBytes{3, 0, 0, 7, 1, 0, 0, 0, 0, 0,  0, 0, 0, 1, 0,
+                                                0, 2, 1, 2, 5, 2, 3, 1, 9, 17, 3, 1, 6, 1, 'x'};
+  Frame decoded;
+  ASSERT_TRUE(decode_frame(std::as_bytes(std::span(kBytes)), decoded).is_ok());
+  EXPECT_EQ(decoded.inputs, (std::vector<FrameInput>{
+                                {1, 5, Input{{-2}}, ViewTime{4, 5, 17}, std::nullopt, {9}},
+                                {.player = 1, .sequence = 6, .command = Bytes{std::byte{'x'}}}}));
+}
+
 TEST(FrameTest, PeekReadsTheHeader) {
   const std::optional<FrameHeader> header = peek_frame(encode(make_full_frame()));
   ASSERT_TRUE(header);
