@@ -11,6 +11,7 @@
 
 #include "common/error.h"
 #include "world/bit_set.h"
+#include "world/block_masking.h"
 #include "world/pages.h"
 #include "world/wrapped_fields.h"
 
@@ -29,7 +30,6 @@ void read_array(ByteReader& reader, std::span<Element> array) {
   }
 }
 
-// Runs after every tick, so it tests the 64 slots of a block together.
 bool has_valid_objects(const World& world) {
   const std::span alive = world.get_alive_mask().get_words();
   std::uint64_t invalid_slots = 0;
@@ -41,30 +41,7 @@ bool has_valid_objects(const World& world) {
       }
     }
   }
-  for (std::size_t block = 0; block < alive.size(); ++block) {
-    const std::uint16_t* const generations = &WorldAccess::get_generations(world)[block * 64];
-    std::uint16_t min_generation = 1;
-    for (std::size_t lane = 0; lane < 64; ++lane) {
-      min_generation = std::min(min_generation, generations[lane]);
-    }
-    if (min_generation == 0) {
-      for_each_bit(alive[block], 0,
-                   [&](std::size_t lane) { invalid_slots |= generations[lane] == 0 ? 1 : 0; });
-    }
-  }
-  return invalid_slots == 0;
-}
-
-// Handles the 64 slots from `first_slot` in each column of `words`.
-void clear_free_slots(std::uint64_t alive, std::span<std::int32_t> words, std::size_t first_slot,
-                      std::size_t stride) {
-  std::array<std::int32_t, 64> masks{};
-  for_each_bit(alive, 0, [&](std::size_t lane) { masks[lane] = -1; });
-  for (std::size_t offset = first_slot; offset < words.size(); offset += stride) {
-    for (std::size_t lane = 0; lane < masks.size(); ++lane) {
-      words[offset + lane] &= masks[lane];
-    }
-  }
+  return invalid_slots == 0 && !has_null_generation(alive, WorldAccess::get_generations(world));
 }
 
 // Gives each page the objects, generations, owners and groups of its parent.
@@ -118,13 +95,7 @@ void WorldAccess::canonicalize(World& world) {
     const TypeRange& range = world.get_range(type_id);
     const std::span words =
         get_words(world).subspan(range.first_word, type.column_count * range.stride);
-    std::size_t base = 0;
-    for (const std::uint64_t alive : get_blocks(world.alive_.get_words(), range)) {
-      if (~alive != 0) {
-        clear_free_slots(alive, words, base, range.stride);
-      }
-      base += 64;
-    }
+    clear_free_slots(get_blocks(world.alive_.get_words(), range), words);
     for (const FieldInfo& field : type.fields) {
       wrap_column(world, field);
     }
