@@ -98,8 +98,7 @@ std::uint64_t MatchState::compute_hash(const Frame& frame, Bytes& hash_input) co
 std::uint64_t MatchState::compute_state_frame_hash(const Frame& frame) const {
   thread_local Bytes hash_input;
   hash_input.clear();
-  const Bytes& bytes = private_state.get_bytes();
-  ByteWriter(hash_input).write_fixed<std::uint64_t>(XXH3_64bits(bytes.data(), bytes.size()));
+  ByteWriter(hash_input).write_fixed(private_state.compute_hash());
   return compute_hash(frame, hash_input);
 }
 

@@ -1,5 +1,6 @@
 #include "match/private_state.h"
 
+#include <xxhash.h>
 #include <zstd.h>
 
 #include <algorithm>
@@ -57,6 +58,13 @@ void transpose_planes(ByteSpan source, Bytes& destination) {
 }
 
 }  // namespace
+
+std::uint64_t PrivateState::compute_hash() const {
+  if (!hash_) {
+    hash_ = XXH3_64bits(bytes_.data(), bytes_.size());
+  }
+  return *hash_;
+}
 
 void PrivateState::write_delta(ByteSpan bytes, bool has_baseline, Bytes& delta) {
   if (has_baseline && to_string_view(bytes) == to_string_view(bytes_)) {
@@ -126,6 +134,7 @@ bool PrivateState::apply_delta(ByteSpan delta) {
     transpose_planes<false>(decompressed, workspace.difference);
     bytes_.resize(size);
     xor_bytes(workspace.difference, bytes_);
+    hash_.reset();
   } else {
     set_bytes(decompressed);
   }

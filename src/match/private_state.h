@@ -2,6 +2,8 @@
 // journal/state-frames.md compares the encodings.
 #pragma once
 
+#include <optional>
+
 #include "tickwire/types.h"
 
 namespace tickwire {
@@ -9,7 +11,12 @@ namespace tickwire {
 class PrivateState {
  public:
   [[nodiscard]] const Bytes& get_bytes() const { return bytes_; }
-  void set_bytes(ByteSpan bytes) { bytes_.assign(bytes.begin(), bytes.end()); }
+  void set_bytes(ByteSpan bytes) {
+    bytes_.assign(bytes.begin(), bytes.end());
+    hash_.reset();
+  }
+  // Reads the bytes only if they may have changed since the last call.
+  [[nodiscard]] std::uint64_t compute_hash() const;
 
   // Appends the difference from the previous bytes to `bytes` to `delta`, or nothing if they are
   // equal, and stores a copy of `bytes`. Without `has_baseline`, the delta is self-contained.
@@ -31,6 +38,7 @@ class PrivateState {
   void encode_delta(Encoding encoding, ByteSpan bytes, Bytes& delta) const;
 
   Bytes bytes_;
+  mutable std::optional<std::uint64_t> hash_;
   Encoding encoding_ = Encoding::kXorPlanes;  // The smaller one at the last comparison.
   std::size_t delta_count_ = 0;
 };
