@@ -75,13 +75,21 @@ void JournalWriter::append(ByteSpan record) {
   record_sizes_.push_back(kRecordHeaderBytes + record.size());
 }
 
-Status JournalWriter::commit() {
+Status JournalWriter::commit(bool reads_free_space) {
+  // Near the limit, the estimate would err by the file's padding and by other processes' writes.
+  if (!reads_free_space && is_healthy() && free_bytes_ &&
+      *free_bytes_ / 2 > options_.min_free_bytes + buffer_.size()) {
+    *free_bytes_ -= buffer_.size();
+  } else {
+    free_bytes_.reset();
+  }
   Status status = write_buffered_records();
   if (status.get_code() == StatusCode::kDataLoss) {
     report_data_loss(file_index_, status);
   }
   if (!status.is_ok()) {
     abandon_segment();
+    free_bytes_.reset();
   }
   const Status space = delete_expired_segments();
   if (!status.is_ok()) {
@@ -223,6 +231,7 @@ void JournalWriter::track_record(ByteSpan record) {
   if (std::holds_alternative<ReplicaStartRecord>(decoded->body)) {
     const auto history = history_indices_.extract(decoded->replica_id);
     open_replica_indices_[decoded->replica_id] = history ? history.mapped() : file_index_;
+    update_oldest_running_index();
   } else if (std::holds_alternative<EventHistoryRecord>(decoded->body)) {
     if (const auto& history = std::get<EventHistoryRecord>(decoded->body);
         history.precedes_start && history.first_sequence == 1) {
@@ -232,23 +241,23 @@ void JournalWriter::track_record(ByteSpan record) {
     history_indices_.erase(decoded->replica_id);
     const bool was_open = open_replica_indices_.erase(decoded->replica_id) > 0;
     is_header_outdated_ |= was_open && decoded->replica_id == kEarlierRunsId;
+    update_oldest_running_index();
   }
 }
 
 SegmentIndex JournalWriter::find_oldest_open_index() const {
-  const SegmentIndex index = find_oldest_running_index();
-  return open_replica_indices_.contains(kEarlierRunsId) ? std::min(index, recovery_range_.first)
-                                                        : index;
+  return open_replica_indices_.contains(kEarlierRunsId)
+             ? std::min(oldest_running_index_, recovery_range_.first)
+             : oldest_running_index_;
 }
 
-SegmentIndex JournalWriter::find_oldest_running_index() const {
-  SegmentIndex oldest_index = ~SegmentIndex{0};
+void JournalWriter::update_oldest_running_index() {
+  oldest_running_index_ = ~SegmentIndex{0};
   for (const auto& [replica_id, index] : open_replica_indices_) {
     if (replica_id != kEarlierRunsId) {
-      oldest_index = std::min(oldest_index, index);
+      oldest_running_index_ = std::min(oldest_running_index_, index);
     }
   }
-  return oldest_index;
 }
 
 // A recovery that cannot finish keeps its own segments, but not those of this run. No log spans
@@ -264,13 +273,16 @@ std::deque<SegmentFile>::const_iterator JournalWriter::find_deletion_candidate()
   return is_needed ? segments_.end() : segment;
 }
 
-Status JournalWriter::check_free_space() const {
-  const Result<std::uint64_t> free_bytes = files_.get_free_bytes();
-  TICKWIRE_RETURN_IF_ERROR(free_bytes);
-  if (*free_bytes < options_.min_free_bytes) {
+Status JournalWriter::check_free_space() {
+  if (!free_bytes_) {
+    const Result<std::uint64_t> free_bytes = files_.get_free_bytes();
+    TICKWIRE_RETURN_IF_ERROR(free_bytes);
+    free_bytes_ = *free_bytes;
+  }
+  if (*free_bytes_ < options_.min_free_bytes) {
     return make_error(StatusCode::kResourceExhausted,
                       "the disk has {} bytes free, fewer than journal.min_free_mib ({} bytes)",
-                      *free_bytes, options_.min_free_bytes);
+                      *free_bytes_, options_.min_free_bytes);
   }
   return {};
 }
@@ -278,18 +290,17 @@ Status JournalWriter::check_free_space() const {
 // Uses twice `min_free_bytes`, so that trimming can finish before the journal becomes unhealthy.
 bool JournalWriter::is_free_space_low() const {
   if (const auto segment = find_deletion_candidate();
-      segment == segments_.end() || segment->index < find_oldest_running_index()) {
+      segment == segments_.end() || segment->index < oldest_running_index_) {
     return false;
   }
-  const Result<std::uint64_t> free_bytes = files_.get_free_bytes();
   return get_disk_bytes() > options_.quota_bytes ||
-         (free_bytes.is_ok() && *free_bytes / 2 < options_.min_free_bytes);
+         (free_bytes_ && *free_bytes_ / 2 < options_.min_free_bytes);
 }
 
 // A trim writes before it frees, so it starts while other segments can still be deleted for it.
 bool JournalWriter::is_quota_reserve_used() const {
   const auto first =
-      std::ranges::lower_bound(segments_, find_oldest_running_index(), {}, &SegmentFile::index);
+      std::ranges::lower_bound(segments_, oldest_running_index_, {}, &SegmentFile::index);
   std::uint64_t needed_bytes = 0;
   for (const SegmentFile& segment : std::ranges::subrange(first, segments_.end())) {
     needed_bytes += segment.size;
@@ -305,10 +316,10 @@ Status JournalWriter::delete_expired_segments() {
                                            : space.get_code() == StatusCode::kResourceExhausted;
     // Deleting in order keeps each remaining replica's log free of gaps.
     const auto segment = find_deletion_candidate();
-    if (!needs_space || segment == segments_.end() ||
-        segment->index >= find_oldest_running_index()) {
+    if (!needs_space || segment == segments_.end() || segment->index >= oldest_running_index_) {
       return space;
     }
+    free_bytes_.reset();
     Status status = files_.remove_file(make_segment_name(segment->index));
     if (!status.is_ok() && status.get_code() != StatusCode::kNotFound) {
       return status;

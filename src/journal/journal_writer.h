@@ -34,8 +34,9 @@ class JournalWriter {
   void append(ByteSpan record);
   // Writes and syncs all buffered records. After an error they stay buffered, and the next call
   // writes them again, to a new segment. While the writer is unhealthy, call it about every 100 ms
-  // even if nothing is buffered, so that it notices a recovery.
-  Status commit();
+  // even if nothing is buffered, so that it notices a recovery. Unless `reads_free_space`, a
+  // healthy writer assumes that only its own writes have used space since it last read that.
+  Status commit(bool reads_free_space = true);
   // Makes the next commit start a new segment.
   void close_segment() { file_.reset(); }
   // Records that synced records of segment `index` are gone. `cause` names the file.
@@ -43,7 +44,7 @@ class JournalWriter {
   // True while the log of a running replica may have a gap after `report_data_loss`. Its later
   // records are useless then, and must not count as durable. The gap is gone when the replica has
   // been closed, or has a new start record.
-  [[nodiscard]] bool has_damaged_log() const { return find_oldest_running_index() <= lost_index_; }
+  [[nodiscard]] bool has_damaged_log() const { return oldest_running_index_ <= lost_index_; }
 
   // The first so many appended records are durable.
   [[nodiscard]] std::uint64_t get_durable_record_count() const { return durable_record_count_; }
@@ -82,12 +83,11 @@ class JournalWriter {
   Status write_marker();
   void abandon_segment();
   void track_record(ByteSpan record);
-  // Like find_oldest_open_index, but without the replicas of earlier runs.
-  [[nodiscard]] SegmentIndex find_oldest_running_index() const;
+  void update_oldest_running_index();
   // Returns the oldest segment that the recovery of earlier runs does not need, or the end if that
   // is the last segment or has the voters' entries.
   [[nodiscard]] std::deque<SegmentFile>::const_iterator find_deletion_candidate() const;
-  [[nodiscard]] Status check_free_space() const;
+  Status check_free_space();
   [[nodiscard]] bool is_free_space_low() const;
   [[nodiscard]] bool is_quota_reserve_used() const;
   // Returns an error if the disk is still short of space, or a deletion failed.
@@ -102,7 +102,10 @@ class JournalWriter {
   std::map<ReplicaId, SegmentIndex> open_replica_indices_;  // The first segment that each needs.
   std::map<ReplicaId, SegmentIndex>
       history_indices_;  // Where the history of its next start begins.
+  // Like find_oldest_open_index, but without the replicas of earlier runs.
+  SegmentIndex oldest_running_index_ = ~SegmentIndex{0};
   VoterEntries voter_entries_;
+  std::optional<std::uint64_t> free_bytes_;  // Empty if it has to be read again.
 
   // The last segment that the node has written to. `file_` is null after an error.
   std::unique_ptr<WritableFile> file_;

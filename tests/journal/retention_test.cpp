@@ -120,6 +120,21 @@ TEST_F(RetentionTest, ReplicaThatStartedDuringTheRecoveryIsRecoveredByTheNextRun
   EXPECT_EQ(verify_archive(node.get_disk(), file.get_name())->position.tick, 1U);
 }
 
+TEST_F(RetentionTest, CommitThatNeedNotReadTheFreeSpaceStillNoticesItsOwnWrites) {
+  JournalWriter& writer = node.get_writer();
+  node.get_disk().set_capacity(writer.get_disk_bytes() + 30000);
+  ASSERT_TRUE(node.commit());
+  while (*node.get_disk().get_free_bytes() >= 5000) {
+    ASSERT_TRUE(writer.is_healthy());
+    node.append_frame(1, primary.run_tick());
+    ASSERT_TRUE(writer.commit(/*reads_free_space=*/false).is_ok());
+  }
+  EXPECT_FALSE(writer.is_healthy());
+  node.get_disk().set_capacity(writer.get_disk_bytes() + 30000);
+  ASSERT_TRUE(writer.commit(/*reads_free_space=*/false).is_ok());
+  EXPECT_TRUE(writer.is_healthy());
+}
+
 TEST_F(RetentionTest, ClosedLogIsNotRecovered) {
   commit_ticks(5);
   close_replica(1);

@@ -68,7 +68,9 @@ Status JournalThread::commit_records(JournalGuard::Scope scope) {
   const TimePoint start_time = read_monotonic_clock();
   const bool has_records = writer_->get_buffered_bytes() > 0;
   Status status = guard_.restore_segments(*writer_, scope);
-  status = status.is_ok() ? writer_->commit() : status;
+  status = status.is_ok()
+               ? writer_->commit(/*reads_free_space=*/scope == JournalGuard::Scope::kAllSegments)
+               : status;
   status = status.is_ok() ? guard_.hold_segments(*writer_) : status;
   const std::optional<Duration> latency =
       has_records ? std::optional(read_monotonic_clock() - start_time) : std::nullopt;
