@@ -311,3 +311,4 @@
 - [A cluster of over 32 nodes omitted a confirmed match from its list](large-cluster-list-omits-match.md)
 - [A row that was deleted by hand freed its match's id](deleted-row-frees-id.md)
 - [A restore right after an acknowledgement offered the result again](acknowledgement-unknown-to-holders.md)
+- [A small deterministic game never got input frames](small-game-on-state-frames.md)

@@ -39,12 +39,13 @@ GameTraits get_game_traits(const MatchSetup& setup, const Schema& schema) {
 }
 
 void write_tick_outputs(ByteWriter& writer, const Frame& frame, const ViewerMask& read_round_trips,
-                        ByteSpan saved_state, const Selection& selection,
-                        const AiRequests& ai_requests) {
+                        std::size_t saved_state_size, const Selection& selection,
+                        const AiRequests& ai_requests, Duration duration) {
   const StateChange& change = frame.state_change;
   write_values(writer, frame.is_last, frame.result, frame.requested_level, frame.command_receipts,
                change.random_state, change.prior_event_counts, change.kicked_players,
-               read_round_trips, saved_state, selection, ai_requests, !frame.events.empty());
+               read_round_trips, saved_state_size, selection.viewers, selection.masks.size(),
+               selection.error, selection.duration, ai_requests, duration, !frame.events.empty());
   if (!frame.events.empty()) {
     write_frame_events(writer, frame);
   }
@@ -57,14 +58,24 @@ Status read_tick_outputs(ByteSpan body, TickOutputs& outputs) {
   frame.reset(0, 0);
   ByteReader reader(body);
   bool has_events = false;
+  Selection& selection = outputs.selection;
+  std::size_t saved_state_size = 0;
+  std::size_t mask_byte_count = 0;
   read_values(reader, frame.is_last, frame.result, frame.requested_level);
   read_bounded_vector(reader, frame.command_receipts, kMaxEventsPerTick);
   read_values(reader, change.random_state, change.prior_event_counts, change.kicked_players,
-              outputs.read_round_trips, outputs.saved_state, outputs.selection, outputs.ai_requests,
+              outputs.read_round_trips, saved_state_size, selection.viewers, mask_byte_count,
+              selection.error, selection.duration, outputs.ai_requests, outputs.duration,
               has_events);
   if (has_events) {
     read_frame_events(reader, /*has_group_members=*/true, frame);
   }
+  const auto copy_bytes = [&](std::size_t size, Bytes& destination) {
+    const ByteSpan bytes = reader.read_bytes(size);
+    destination.assign(bytes.begin(), bytes.end());
+  };
+  copy_bytes(saved_state_size, outputs.saved_state);
+  copy_bytes(mask_byte_count, selection.masks);
   outputs.world = reader.get_remaining();
   const auto is_reply_valid = [](const CommandReceipt& receipt) {
     return receipt.reply.size() <= kMaxCommandReplyBytes;

@@ -111,13 +111,15 @@ struct TickOutputs {
   Bytes saved_state;              // The output of Game::save, if it was requested.
   Selection selection;            // On a primary with a custom rule, for the occupied seats.
   AiRequests ai_requests;
-  ByteSpan world;  // The arrays of WorldAccess::get_arrays, concatenated.
+  Duration duration{};  // Of Simulation::run_tick. Zero if this tick was not timed.
+  ByteSpan world;       // The arrays of WorldAccess::get_arrays, concatenated.
 };
 
-// Appends the encoding of TickOutputs, except that the world must follow it.
+// Appends the start of the encoding of TickOutputs. The saved state, the masks of `selection` and
+// the world must follow it, so that the sender copies each only once.
 void write_tick_outputs(ByteWriter& writer, const Frame& frame, const ViewerMask& read_round_trips,
-                        ByteSpan saved_state, const Selection& selection,
-                        const AiRequests& ai_requests);
+                        std::size_t saved_state_size, const Selection& selection,
+                        const AiRequests& ai_requests, Duration duration);
 // Returns kInternal if `body` is malformed or exceeds a limit. `outputs.world` points into it.
 Status read_tick_outputs(ByteSpan body, TickOutputs& outputs);
 

@@ -8,25 +8,27 @@
 #include "world/world_access.h"
 
 namespace tickwire {
+namespace {
+
+// The clock's pages are not in the TLB, so timing a tick costs 2 us. The number is prime, so that
+// it does not alias with a game's periodic work.
+constexpr Tick kTimedTickInterval = 7;
+
+}  // namespace
 
 GameResponseParts GameServer::handle_request(const GameRequest& request) {
   header_.log_messages.clear();
   body_.clear();
-  appends_world_ = false;
+  parts_ = {};
   header_.status = catch_game_exception([&] {
     return std::visit([this](const auto& content) { return this->serve(content); }, request);
   });
-  response_.clear();
-  ByteWriter writer(response_);
+  header_bytes_.clear();
+  ByteWriter writer(header_bytes_);
   write_values(writer, header_);
-  if (header_.status.is_ok()) {
-    writer.write_bytes(body_);
-  }
-  GameResponseParts parts{response_};
-  if (appends_world_) {
-    std::ranges::copy(WorldAccess::get_arrays(state_->world), parts.begin() + 1);
-  }
-  return parts;
+  parts_[0] = header_bytes_;
+  parts_[1] = body_;
+  return header_.status.is_ok() ? parts_ : GameResponseParts{header_bytes_};
 }
 
 Status GameServer::require_status(GameStatus status) const {
@@ -61,7 +63,7 @@ Status GameServer::serve(const LoadGameRequest& request) {
 Status GameServer::serve(const StartGameRequest& /*request*/) {
   TICKWIRE_RETURN_IF_ERROR(require_status(GameStatus::kUnused));
   TICKWIRE_RETURN_IF_ERROR(simulation_->start_game());
-  write_outputs(/*needs_saved_state=*/true, {});
+  write_outputs(/*needs_saved_state=*/true, {}, /*duration=*/{});
   return {};
 }
 
@@ -81,13 +83,16 @@ Status GameServer::serve(const RunTickRequest& request) {
   prefetch_elements(state_->seats.get_seats());
   prefetch_elements(state_->world.get_words());
   TICKWIRE_RETURN_IF_ERROR(decode_frame(request.frame, frame_));
+  const bool is_timed = request.is_primary && frame_.tick % kTimedTickInterval == 1;
+  const TimePoint start_time = is_timed ? read_clock_() : TimePoint();
   TICKWIRE_RETURN_IF_ERROR(simulation_->run_tick(frame_, request.is_primary));
+  const Duration duration = is_timed ? read_clock_() - start_time : Duration();
   ViewerMask viewers{};
   if (mask_ && request.is_primary &&
       (!request.skips_selection || simulation_->get_outputs().is_last)) {
     viewers = state_->seats.select_occupied_seats(frame_.tick);
   }
-  write_outputs(request.needs_saved_state, viewers);
+  write_outputs(request.needs_saved_state, viewers, duration);
   simulation_->finish_tick();
   return {};
 }
@@ -130,13 +135,16 @@ void GameServer::add_log_message(LogLevel level, std::string_view text) {
   }
 }
 
-void GameServer::write_outputs(bool needs_saved_state, const ViewerMask& viewers) {
+void GameServer::write_outputs(bool needs_saved_state, const ViewerMask& viewers,
+                               Duration duration) {
   select_objects(state_->world, viewers);
+  const ByteSpan saved_state = needs_saved_state ? simulation_->save_game() : ByteSpan();
   ByteWriter writer(body_);
   write_tick_outputs(writer, simulation_->get_outputs(), simulation_->get_read_round_trips(),
-                     needs_saved_state ? simulation_->save_game() : ByteSpan(), selection_,
-                     state_->ai_requests);
-  appends_world_ = true;
+                     saved_state.size(), selection_, state_->ai_requests, duration);
+  parts_[2] = saved_state;
+  parts_[3] = selection_.masks;
+  std::ranges::copy(WorldAccess::get_arrays(state_->world), parts_.begin() + 4);
 }
 
 // An exception ends the match only if the worker encodes a snapshot for that viewer.

@@ -7,7 +7,7 @@
 namespace tickwire {
 
 // The bytes of a response are the concatenation of these.
-using GameResponseParts = std::array<ByteSpan, 5>;
+using GameResponseParts = std::array<ByteSpan, 8>;
 
 // Runs one instance of a game for a worker. Performs no I/O and reads no clock. Any thread may call
 // it, but only one at a time.
@@ -23,7 +23,7 @@ class GameServer {
   void set_level_load_starter(LevelLoadStarter starter) {
     level_load_starter_ = std::move(starter);
   }
-  // Times the custom relevance rule. Without a clock, its duration is zero.
+  // Times some ticks and the custom relevance rule. Without a clock, their durations are zero.
   void set_clock(std::function<TimePoint()> read_clock) { read_clock_ = std::move(read_clock); }
   // Adds a message to the response that is being made, for a call that has no TickContext.
   void add_log_message(LogLevel level, std::string_view text);
@@ -44,7 +44,7 @@ class GameServer {
   static Status serve(const HeartbeatRequest& /*request*/) { return {}; }
 
   [[nodiscard]] Status require_status(GameStatus status) const;
-  void write_outputs(bool needs_saved_state, const ViewerMask& viewers);
+  void write_outputs(bool needs_saved_state, const ViewerMask& viewers, Duration duration);
   void select_objects(const World& world, const ViewerMask& viewers);
 
   const GameDefinition& game_;
@@ -59,8 +59,8 @@ class GameServer {
   Selection selection_;
   GameResponseHeader header_;
   Bytes body_;
-  Bytes response_;
-  bool appends_world_ = false;
+  Bytes header_bytes_;
+  GameResponseParts parts_;  // The first two are `header_bytes_` and `body_`.
 };
 
 }  // namespace tickwire

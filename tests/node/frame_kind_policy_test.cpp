@@ -66,6 +66,20 @@ TEST_F(FrameKindPolicyTest, PreemptedTicksDoNotHideThatTheGameHasBecomeHeavy) {
   EXPECT_TRUE(match->uses_state_frames());
 }
 
+// The first two costs are those of a small game and of the arena on an idle node.
+TEST_F(FrameKindPolicyTest, RoundTripToTheGameDoesNotKeepASmallGameOnStateFrames) {
+  for (const auto& [cost, expects_state_frames] :
+       {std::pair(TickCost{.step_time = 120us, .encode_time = 12us, .game_time = 8us}, false),
+        {{.step_time = 180us, .encode_time = 26us, .game_time = 52us}, true},
+        {{.step_time = 5ms, .encode_time = 12us, .game_time = 8us}, true}}) {
+    SCOPED_TRACE(cost.step_time.count());
+    start_match(2);
+    run_ticks(1, cost);
+    run_ticks(200, {.step_time = cost.step_time, .encode_time = cost.encode_time});
+    EXPECT_EQ(match->uses_state_frames(), expects_state_frames);
+  }
+}
+
 TEST_F(FrameKindPolicyTest, NewPrimaryKeepsALightGameOnInputFrames) {
   start_match(2);
   ASSERT_EQ(run_ticks(100, kArenaCost), 1);

@@ -224,8 +224,7 @@ TEST_F(GameKnownIssueTest, FailoverOfASmallDeterministicGameWaitsForNoRestore) {
   start_playing(
       {.cluster = {.node_count = 4}, .costs = {.game_round_trip = 25us, .game_restore = 3s}});
   cluster->run_for(5s);
-  const bool has_resumed = kill_primary_and_wait_for_view();
-  expect_known_failure([&] { EXPECT_TRUE(has_resumed); });
+  EXPECT_TRUE(kill_primary_and_wait_for_view());
 }
 
 }  // namespace

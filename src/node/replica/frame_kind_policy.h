@@ -9,8 +9,10 @@ namespace tickwire {
 
 // The two parts of Match::produce_frame.
 struct TickCost {
-  Duration step_time{};    // The game's inputs and step.
+  Duration step_time{};    // The game's inputs and step, with the round trip to its process.
   Duration encode_time{};  // The deltas of a state frame, and the state hash.
+  // The part of `step_time` that the game's own code has taken, if its process has timed the tick.
+  std::optional<Duration> game_time{};
 };
 
 // A game that is not deterministic, or has diverged, always gets state frames. Any other starts
@@ -36,6 +38,7 @@ class FrameKindPolicy {
  private:
   const Match& match_;
   Duration step_time_{};
+  std::optional<Duration> standby_step_time_;  // Estimated from the last TickCost::game_time.
   // The step time at which both kinds cost the same. A primary that has produced no state frame
   // keeps the initial value, which is high so that a failover does not make a light game change.
   Duration break_even_time_ = 200us;

@@ -127,7 +127,9 @@ Status MatchRunner::finish_frame(Term term) {
   sessions_.prepare_tick();
   const TimePoint start_time = io.read_clock() - start_duration_ - game_.get_concurrent_time();
   TimePoint step_end_time;
+  Duration game_time{};
   Status status = game_.finish_tick([&](TickOutputs& outputs) {
+    game_time = outputs.duration;
     return match_->produce_frame(frame, outputs, [&] { step_end_time = io.read_clock(); });
   });
   if (!status.is_ok()) {
@@ -135,10 +137,15 @@ Status MatchRunner::finish_frame(Term term) {
     return status;
   }
   record_state_work(frame);
-  const Duration encode_time = io.read_clock() - step_end_time;
+  const TimePoint encode_end_time = io.read_clock();
   io.record_work(WorkKind::kMatchTick, 1);
-  frame_kind_policy_.record_frame(
-      frame, {.step_time = io.read_clock() - start_time - encode_time, .encode_time = encode_time});
+  const Duration added_time = io.read_clock() - encode_end_time;
+  TickCost cost{.step_time = step_end_time - start_time + added_time,
+                .encode_time = encode_end_time - step_end_time};
+  if (game_time > 0s) {  // The game's process reports it, so it may have any value.
+    cost.game_time = std::min(game_time, step_end_time - start_time) + added_time;
+  }
+  frame_kind_policy_.record_frame(frame, cost);
   backend_queue_.record_replies(frame);
   finish_tick();
   // Without a standby, only the saved state of the last tick lets the match survive a crash.

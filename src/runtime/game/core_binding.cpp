@@ -29,7 +29,10 @@ bool set_affinity(pid_t thread_id, const cpu_set_t& cores) {
 
 }  // namespace
 
-void GameCoreBinding::register_thread() { thread_id.store(gettid(), std::memory_order_relaxed); }
+void GameCoreBinding::register_thread() {
+  thread_local const pid_t own_id = gettid();
+  thread_id.store(own_id, std::memory_order_relaxed);
+}
 
 void GameCoreBinding::release_thread() {
   if (is_bound.exchange(false)) {

@@ -9,6 +9,8 @@ SimulatedGameProcess::SimulatedGameProcess(Host host)
         fault_ = fault;
         fault_player_ = executing_player_;
       }) {
+  // The worker charges the game's own time. A nonzero duration only marks a tick as timed.
+  server_.set_clock([time = TimePoint()]() mutable { return time += 1ns; });
   server_.set_level_load_starter(
       [this](const std::string& /*name*/, const std::function<LoadedLevel()>& load) -> LevelLoad {
         return [this, load, end_time = host_.worker_time + host_.conditions.extra_load_cost](
