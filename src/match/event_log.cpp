@@ -74,7 +74,7 @@ bool EventLog::is_in_audience(EventSequence sequence, PlayerIndex viewer) const 
 }
 
 EventSequence EventLog::count_events_through(Tick tick) const {
-  if (chunks_.empty() || chunks_.back()->entries.back().tick <= tick) {
+  if (max_tick_ <= tick || chunks_.empty() || chunks_.back()->entries.back().tick <= tick) {
     return next_sequence_ - 1;
   }
   // Most calls are for a recent tick, and each step of a binary search would miss the cache.
@@ -151,6 +151,7 @@ void EventLog::append(const EventView& event, const ViewerMask& group_members) {
     writer.write_bytes(std::as_bytes(std::span(group_members)));
   }
   ++next_sequence_;
+  max_tick_ = std::max(max_tick_, event.tick);
   total_bytes_ += count_event_bytes(event);
 }
 
@@ -170,6 +171,7 @@ void EventLog::prepend(EventLog older) {
         "the older events do not end where the log starts");
   older.chunks_.insert(older.chunks_.end(), chunks_.begin(), chunks_.end());
   older.next_sequence_ = next_sequence_;
+  older.max_tick_ = std::max(older.max_tick_, max_tick_);
   older.total_bytes_ += total_bytes_;
   *this = std::move(older);
 }
@@ -215,6 +217,7 @@ EventLog EventLog::slice(EventSequence first, EventSequence end) const {
     last->entries.resize(end - last->first_sequence);
     result.chunks_.back() = last;
     result.next_sequence_ = end;
+    result.max_tick_ = max_tick_;
   }
   return result;
 }

@@ -101,6 +101,7 @@ class EventLog {
   mutable std::size_t cached_chunk_index_ = 0;
   EventSequence first_sequence_;
   EventSequence next_sequence_;
+  Tick max_tick_ = 0;  // No event is later. Saves most queries the cache misses of a chunk.
   std::size_t total_bytes_ = 0;
   EventSequence last_dropped_for_all_;
   std::vector<EventSequence> last_dropped_by_viewer_;  // Empty until a drop.

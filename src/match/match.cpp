@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "common/prefetch.h"
 #include "match/game_exception.h"
 #include "match/simulation.h"
 #include "match/state_frame.h"
@@ -458,6 +459,8 @@ Result<Bytes> Match::save_private_state() const {
 const std::map<TypeId, std::size_t>& Match::get_capacities() const {
   return parts_->simulation.get_setup().capacities;
 }
+
+void Match::prefetch_state() const { prefetch_object(parts_->state); }
 
 const MatchSpec& Match::get_spec() const { return parts_->state.header.spec; }
 

@@ -106,6 +106,8 @@ class Match {
   // Copies the same state without compressing it, and leaves out the events before `first_event`.
   [[nodiscard]] Result<CheckpointContent> capture_checkpoint(EventSequence first_event) const;
 
+  // Starts loading the members that the following functions read into the cache.
+  void prefetch_state() const;
   [[nodiscard]] const MatchSpec& get_spec() const;
   [[nodiscard]] Tick get_tick() const;
   // True unless the last step was an input frame.

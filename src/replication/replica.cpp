@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/prefetch.h"
 #include "replication/role_machine.h"
 
 namespace tickwire {
@@ -141,18 +142,17 @@ void Replica::set_simulated_tick(Tick tick, TimePoint now) {
   implementation_->update(now);
 }
 
-void Replica::set_durable_tick(Tick tick, TimePoint now) {
+void Replica::prefetch_state() const { prefetch_object(*implementation_); }
+
+// The saved tick follows a later durable tick with the next frame or heartbeat.
+bool Replica::set_durable_tick(Tick tick, TimePoint now) {
   ReplicaState& state = implementation_->get_state();
-  if (tick <= state.durable_tick) {
-    return;
-  }
-  const bool is_awaited = state.durable_tick < state.get_last_event_tick();
-  state.durable_tick = tick;
+  const bool is_awaited = state.durable_tick < std::min(tick, state.get_last_event_tick());
+  state.durable_tick = std::max(state.durable_tick, tick);
   if (is_awaited) {
     implementation_->report_and_update(now);
-  } else {
-    implementation_->update(now);
   }
+  return is_awaited;
 }
 
 void Replica::set_diverged(std::string_view detail, TimePoint now) {

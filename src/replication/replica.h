@@ -123,8 +123,11 @@ class Replica {
   [[nodiscard]] const replication::FrameLog& get_log() const;
   // Reports that the frames up to `tick` were simulated with matching hashes.
   void set_simulated_tick(Tick tick, TimePoint now);
-  // Reports that the initial checkpoint and the frames up to `tick` are fsynced.
-  void set_durable_tick(Tick tick, TimePoint now);
+  // Starts loading the state that each message uses into the cache.
+  void prefetch_state() const;
+  // Reports that the initial checkpoint and the frames up to `tick` are fsynced. Returns false if
+  // nothing waited for that, and the host then need not poll the replica.
+  bool set_durable_tick(Tick tick, TimePoint now);
   // Reports that a frame could not be reproduced. The host stops simulating and reading frames; the
   // replica is replaced and never runs a tick.
   void set_diverged(std::string_view detail, TimePoint now);

@@ -32,8 +32,9 @@ void ReplicaState::send(const ReplicaEndpoint& destination, const MessageBody& b
   if (known_revision < revision) {
     message.config = config;
   }
-  encode_message(message, message_buffer_);
-  host.send_message(destination, message_buffer_);
+  thread_local Bytes buffer;  // All replicas of a thread share it, so it stays in the cache.
+  encode_message(message, buffer);
+  host.send_message(destination, buffer);
 }
 
 void ReplicaState::retain_third_voter(MatchConfig& proposal, TimePoint now) {

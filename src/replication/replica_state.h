@@ -134,7 +134,6 @@ class ReplicaState {
   // Set by `register_match`, whose callback holds a weak reference.
   std::shared_ptr<ReplicaState*> self_;
   TimePoint link_wait_start_ = kNever;
-  Bytes message_buffer_;
 };
 
 }  // namespace tickwire::replication

@@ -290,10 +290,7 @@ bool ActiveStage::handle_durable_records(std::uint64_t durable_record_count) {
     history_fetcher_.reset();
     replica_.set_first_event(1, context_.get_now());
   }
-  if (tick) {
-    replica_.set_durable_tick(*tick, context_.get_now());
-  }
-  return tick || completes_history;
+  return (tick && replica_.set_durable_tick(*tick, context_.get_now())) || completes_history;
 }
 
 // An empty initial checkpoint is refused by the standby, and reported there.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "common/prefetch.h"
+
 namespace tickwire {
 namespace {
 
@@ -150,6 +152,16 @@ void HostedMatch::write_outbox_file(ActiveStage& active) {
       {replica_.get_config(), replica_.get_revision()}, discard_reason);
 }
 
+void HostedMatch::prefetch_state() const {
+  prefetch_object(*this);
+  replica_.prefetch_state();
+  prefetch_object(*voter_);
+  if (runner_) {
+    prefetch_object(*runner_);
+    runner_->get_match().prefetch_state();
+  }
+}
+
 void HostedMatch::poll_replica() {
   if (creation_ && creation_->poll_outcome(voter_->get_durable_revision() > 0)) {
     creation_.reset();
@@ -191,6 +203,9 @@ void HostedMatch::select_next_task() {
 
 std::optional<TaskWork> HostedMatch::run_next_task() {
   const TimePoint now = worker_.get_now();
+  if (next_task_.kind == MatchTask::Kind::kTick) {
+    prefetch_state();
+  }
   std::optional<TaskWork> work;
   if (next_task_.kind == MatchTask::Kind::kTimeout) {
     if (!is_closed() && replica_.get_next_deadline() <= now) {
@@ -219,6 +234,7 @@ void HostedMatch::record_simulation_end() {
 }
 
 bool HostedMatch::handle_message(const Peer& source, ByteSpan message) {
+  prefetch_state();
   const Tick previous_tick = replica_.get_last_tick();
   const bool is_valid = replica_.handle_message({.id = source.id, .peer_address = source.address},
                                                 message, worker_.get_now());

@@ -134,6 +134,8 @@ class HostedMatch final : private WorkerReplicaHost {
   ActiveStage* find_active_stage() { return std::get_if<ActiveStage>(&stage_); }
   [[nodiscard]] bool is_closed() const;
 
+  // Other matches have evicted this one from the cache since its last tick.
+  void prefetch_state() const;
   // Acts on the replica's state, after every call into it.
   void poll_replica();
   void select_next_task();

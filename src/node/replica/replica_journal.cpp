@@ -10,8 +10,11 @@ constexpr Tick kMaxSavedTickInterval = 60;
 }  // namespace
 
 std::uint64_t ReplicaJournal::append_record(decltype(JournalRecord::body) body, bool is_urgent) {
-  encode_record({replica_id_, std::move(body)}, buffer_);
-  return context_.append_journal_record(buffer_, is_urgent);
+  Bytes checkpoint_buffer;  // Other records need a small fraction of its capacity.
+  Bytes& buffer = std::holds_alternative<ReplicaStartRecord>(body) ? checkpoint_buffer
+                                                                   : context_.scratch.record;
+  encode_record({replica_id_, std::move(body)}, buffer);
+  return context_.append_journal_record(buffer, is_urgent);
 }
 
 void ReplicaJournal::append_start(ByteSpan checkpoint, Tick tick, bool lacks_history) {
@@ -19,7 +22,6 @@ void ReplicaJournal::append_start(ByteSpan checkpoint, Tick tick, bool lacks_his
   last_tick_ = tick;
   const ReplicaStartRecord record{context_.io.get_wall_time(), checkpoint};
   pending_ticks_.push_back({append_record(record, true), tick});
-  buffer_ = {};  // Frames need a small fraction of its capacity.
 }
 
 void ReplicaJournal::append_history(const EventHistoryRecord& record, bool is_last) {
@@ -34,7 +36,6 @@ std::uint64_t ReplicaJournal::append_copied_history(EventSequence first, EventSe
 
 void ReplicaJournal::append_checkpoint(ByteSpan checkpoint) {
   append_record(ReplicaStartRecord{context_.io.get_wall_time(), checkpoint}, false);
-  buffer_ = {};
   append_record(SavedTickRecord{recorded_saved_tick_}, false);
 }
 

@@ -48,7 +48,6 @@ class ReplicaJournal {
 
   WorkerContext& context_;
   ReplicaId replica_id_;
-  Bytes buffer_;
   Tick last_tick_ = 0;
   Tick recorded_saved_tick_ = 0;
   std::vector<PendingTick> pending_ticks_;

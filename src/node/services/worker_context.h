@@ -48,6 +48,7 @@ struct WorkerContext : ServiceContext {
     Bytes bytes;
     Bytes hints;
     Bytes game_request;
+    Bytes record;  // Of the journal.
     TickOutputs tick_outputs;
   } scratch;
   std::uint64_t journal_record_count = 0;
