@@ -173,6 +173,37 @@ TEST(CodecPrivacyTest, SpawnsRevealNothingOfAnAvatarOutsideTheView) {
   EXPECT_EQ(encode_spawn(kRadius + 700), encode_spawn(kRadius + 900));
 }
 
+TEST(CodecPrivacyTest, TableOfSpawnsRevealsNothingOfAHiddenOwner) {
+  const auto encode_spawns = [](std::int32_t hidden_x) {
+    Connection connection;
+    connection.world.set_viewer(1, {connection.spawn_unit(connection.world, hidden_x)});
+    connection.deliver(std::nullopt);
+    for (int index = 0; index < 60; ++index) {
+      connection.world.set_owner(connection.spawn_unit(connection.world, index), index < 5 ? 0 : 1);
+    }
+    return connection.encode(0).payload;
+  };
+  EXPECT_EQ(encode_spawns(2 * kRadius), encode_spawns(20 * kRadius));
+}
+
+TEST_F(CodecTest, TableIsFittedAgainWhenTheErrorsOfAFieldHaveShrunk) {
+  while (!world.spawn(unit).is_null()) {
+  }
+  deliver(std::nullopt);
+  Random random(1);
+  std::size_t size = 0;
+  for (Tick tick = 1; tick < 1000; ++tick) {
+    const std::int32_t max_change = tick < 400 ? 1000 : 1;
+    world.for_each(unit, [&](ObjectId id) {
+      world.set(id, yaw, world.get(id, yaw) + random.draw_int(-max_change, max_change));
+    });
+    const Snapshot snapshot = encode(tick - 1, tick - 1);
+    ASSERT_EQ(decode(snapshot), StatusCode::kOk);
+    size = snapshot.payload.size();
+  }
+  EXPECT_LT(size, 50) << "under 2 bits for each of 100 objects, and not 11";
+}
+
 TEST_F(CodecTest, ReusedIndexOfAFullTypeIsADespawnAndASpawnWithoutOldFields) {
   while (!world.spawn(unit).is_null()) {
   }

@@ -26,9 +26,15 @@ constexpr std::uint32_t kMaxPauseTicks = 4096;
 constexpr double kMinGainShare = 0.01;
 // After a fit that saves more than this share, the game may still be changing.
 constexpr double kLargeGainShare = 0.08;
-// A value is fitted again if its bits per row have changed by more than the sum of these two.
-constexpr double kMaxDriftBits = 0.1;
-constexpr double kMaxDriftShare = 0.03;
+
+bool has_drifted(ModelErrors earlier, ModelErrors current) {
+  constexpr double kMaxDriftBits = 0.1;
+  constexpr double kMaxDriftShare = 0.03;
+  constexpr double kBitsPerToken = 0.5;
+  return std::max(std::abs(current.bit_count - earlier.bit_count),
+                  kBitsPerToken * std::abs(current.token - earlier.token)) >
+         kMaxDriftBits + kMaxDriftShare * current.bit_count;
+}
 
 std::size_t count_row_words(const RecordFormat& format) {
   return RecordRows::count_arrays(format.source_count) + 1;
@@ -199,18 +205,16 @@ void AdaptiveTables::fit_next_value() {
   if (value == 0) {
     old_bit_count_ = new_bit_count_ = 0;
   }
-  const double old_bit_count = count_value_bits(sample, value, entry.table[value]);
-  const double old_row_bits = old_bit_count / entry.row_count;
-  entry.row_bits.resize(entry.table.size(), HUGE_VAL);
+  const ModelErrors errors = measure_errors(sample, value, entry.table[value]);
+  const double old_bit_count = errors.bit_count * entry.row_count;
+  entry.errors.resize(entry.table.size(), {.bit_count = HUGE_VAL});
   ModelFit fit{entry.table[value], old_bit_count};
-  // A model whose cost has stayed the same is nearly always still the best.
-  if (entry.pause_ticks == kMaxPauseTicks || std::abs(old_row_bits - entry.row_bits[value]) >
-                                                 kMaxDriftBits + kMaxDriftShare * old_row_bits) {
+  // A model whose errors have stayed the same is nearly always still the best.
+  if (entry.pause_ticks == kMaxPauseTicks || has_drifted(entry.errors[value], errors)) {
     fit = fit_value(sample, value);
     if (entry.row_count == get_max_row_count(sample.format)) {
-      entry.row_bits[value] = fit.bit_count < old_bit_count
-                                  ? count_value_bits(sample, value, fit.model) / entry.row_count
-                                  : old_row_bits;
+      entry.errors[value] =
+          fit.bit_count < old_bit_count ? measure_errors(sample, value, fit.model) : errors;
     }
   }
   draft_.push_back(fit.bit_count < old_bit_count ? fit.model : entry.table[value]);

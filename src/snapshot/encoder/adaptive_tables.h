@@ -48,8 +48,8 @@ class AdaptiveTables {
   struct Entry {
     RecordTable table;
     SerializedTable serialized;
-    std::vector<double> row_bits;  // By value: its cost after the last fit to a whole sample.
-    Tick sampling_tick = 0;        // Rows are sampled from this tick on, until there are enough.
+    std::vector<ModelErrors> errors;  // By value, after its last fit to a whole sample.
+    Tick sampling_tick = 0;           // Rows are sampled from this tick on, until there are enough.
     std::uint32_t pause_ticks = 0;
     std::uint32_t row_count = 0;
     std::uint32_t target_row_count = 0;

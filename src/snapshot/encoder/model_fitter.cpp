@@ -268,8 +268,8 @@ ModelFit search_model(const RecordSample& sample, std::size_t value_index) {
   return split.bit_count < best.bit_count && split.model.threshold_count != 0 ? split : best;
 }
 
-double count_model_bits(const RecordSample& sample, std::size_t value_index,
-                        const ValueModel& model) {
+ModelErrors measure_model(const RecordSample& sample, std::size_t value_index,
+                          const ValueModel& model) {
   Points points;
   points.load(sample, value_index, model);
   SampleColumn symbols;  // The index of the leaf, and the token.
@@ -286,6 +286,7 @@ double count_model_bits(const RecordSample& sample, std::size_t value_index,
   for (const std::int32_t symbol : std::span(symbols).first(points.count)) {
     ++counts[static_cast<Word>(symbol) >> 8][symbol & 0xff];
   }
+  double token_sum = 0;
   auto bit_count = static_cast<double>(model.has_raw_sign() ? points.count : 0);
   for (std::size_t leaf = 0; leaf <= model.threshold_count; ++leaf) {
     const Distribution distribution = model.distributions[leaf];
@@ -293,12 +294,14 @@ double count_model_bits(const RecordSample& sample, std::size_t value_index,
       if (counts[leaf][token] != 0) {
         const Word frequency = distribution.get_token_end(get_curves(), token) -
                                distribution.get_token_start(get_curves(), token);
+        token_sum += counts[leaf][token] * static_cast<double>(token);
         bit_count +=
             counts[leaf][token] * (kFrequencyBits + get_raw_bits(token) - std::log2(frequency));
       }
     }
   }
-  return bit_count;
+  const auto row_count = static_cast<double>(points.count);
+  return {bit_count / row_count, token_sum / row_count};
 }
 
 }  // namespace tickwire::HWY_NAMESPACE
@@ -308,15 +311,15 @@ HWY_AFTER_NAMESPACE();
 namespace tickwire {
 
 HWY_EXPORT(search_model);
-HWY_EXPORT(count_model_bits);
+HWY_EXPORT(measure_model);
 
 ModelFit fit_value(const RecordSample& sample, std::size_t value_index) {
   return HWY_DYNAMIC_DISPATCH(search_model)(sample, value_index);
 }
 
-double count_value_bits(const RecordSample& sample, std::size_t value_index,
-                        const ValueModel& model) {
-  return HWY_DYNAMIC_DISPATCH(count_model_bits)(sample, value_index, model);
+ModelErrors measure_errors(const RecordSample& sample, std::size_t value_index,
+                           const ValueModel& model) {
+  return HWY_DYNAMIC_DISPATCH(measure_model)(sample, value_index, model);
 }
 
 }  // namespace tickwire

@@ -23,8 +23,13 @@ struct ModelFit {
 // statistics, and no bias, threshold or learned slope that comes from few objects.
 [[nodiscard]] ModelFit fit_value(const RecordSample& sample, std::size_t value_index);
 
-// Returns the bits that `model` takes for the value in all rows.
-[[nodiscard]] double count_value_bits(const RecordSample& sample, std::size_t value_index,
-                                      const ValueModel& model);
+// Means over the rows of a sample.
+struct ModelErrors {
+  double bit_count = 0;
+  double token = 0;  // Smaller errors can cost the same bits, if a distribution is flat.
+};
+
+[[nodiscard]] ModelErrors measure_errors(const RecordSample& sample, std::size_t value_index,
+                                         const ValueModel& model);
 
 }  // namespace tickwire
