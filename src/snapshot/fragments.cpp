@@ -160,7 +160,7 @@ class Reassembler::Assembly {
 };
 
 Reassembler::Reassembler(std::size_t max_payload_count, std::size_t max_buffered_bytes)
-    : max_buffered_bytes_(max_buffered_bytes), assemblies_(max_payload_count) {
+    : max_payload_count_(max_payload_count), max_buffered_bytes_(max_buffered_bytes) {
   check(max_payload_count > 0, "max_payload_count must be positive");
 }
 
@@ -202,6 +202,9 @@ Reassembler::Assembly* Reassembler::find_or_start_assembly(std::uint64_t payload
         lowest_id = std::min(lowest_id, assembly.get_payload_id());
         buffered_bytes += assembly.get_layout().payload_size;
       }
+    }
+    if (unused == nullptr && assemblies_.size() < max_payload_count_) {
+      unused = &assemblies_.emplace_back();
     }
     if (unused != nullptr &&
         (buffered_bytes == 0 || buffered_bytes + layout.payload_size <= max_buffered_bytes_)) {

@@ -72,8 +72,9 @@ class Reassembler {
   class Assembly;
   Assembly* find_or_start_assembly(std::uint64_t payload_id, const ShardLayout& layout);
 
+  std::size_t max_payload_count_;
   std::size_t max_buffered_bytes_;
-  std::vector<Assembly> assemblies_;
+  std::vector<Assembly> assemblies_;  // Grows on demand, because each shard scans it.
   std::uint64_t first_payload_id_ = 0;
   ByteSpan payload_;
 };

@@ -56,7 +56,9 @@ class FieldCoder {
         return 0;
       }
       offset_ += decode_zigzag(code + 1);
-      offset_ += offset_ < 0 ? range_ : offset_ >= range_ ? -range_ : 0;
+      // Wraps without branches, which the signs of the differences would make unpredictable.
+      offset_ += range_ * int{offset_ < 0};
+      offset_ -= range_ * int{offset_ >= range_};
       adapt_order(code);
     }
     return static_cast<std::int32_t>(min_ + offset_);

@@ -1,5 +1,6 @@
 #include "transport/server_message.h"
 
+#include "common/varint_word.h"
 #include "transport/wire_fields.h"
 
 namespace tickwire {
@@ -10,6 +11,20 @@ constexpr std::uint64_t kContinuesBurst = 1;
 constexpr std::uint64_t kHasPayloadSize = 2;
 constexpr std::uint64_t kHasPacketOffset = 4;
 constexpr unsigned kShardFlagBitCount = 3;
+
+// Appends with one call, because each growth of the output costs more than a field.
+void write_position(const ServerMessage& message, ByteWriter& writer) {
+  std::array<std::byte, 4 * kMaxVarintBytes> buffer;
+  std::byte* end = store_varint(message.term, buffer.data());
+  if (message.term != 0) {
+    end = store_varint(message.tick, end);
+    std::memcpy(end, &message.applied_input, sizeof message.applied_input);
+    end += sizeof message.applied_input;
+    *end++ = static_cast<std::byte>(message.input_lead_ms);
+    end = store_varint(message.baseline_age, end);
+  }
+  writer.write_bytes({buffer.data(), end});
+}
 
 }  // namespace
 
@@ -27,13 +42,7 @@ void write_server_message(const ServerMessage& message, Bytes& output) {
   write_flags(writer, message.link_status.has_value(), message.replicas.has_value(),
               message.path_challenge.has_value(), has_disconnect, !message.event_block.empty(),
               message.inputs_per_datagram != 1, message.is_chained, message.send_delay_ms != 0);
-  writer.write_varint(message.term);
-  if (message.term != 0) {
-    writer.write_varint(message.tick);
-    writer.write_fixed(message.applied_input);
-    writer.write_fixed(message.input_lead_ms);
-    writer.write_varint(message.baseline_age);
-  }
+  write_position(message, writer);
   if (message.inputs_per_datagram != 1) {
     writer.write_fixed(message.inputs_per_datagram);
   }

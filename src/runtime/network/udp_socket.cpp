@@ -3,8 +3,8 @@
 #include <netinet/udp.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
-#include <optional>
 
 #include "common/prefetch.h"
 
@@ -19,33 +19,38 @@ void set_socket_option(const FileDescriptor& socket, int level, int name, int va
   setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
+// The control messages of one received message.
+struct ControlValues {
+  timespec timestamp{};
+  int segment_bytes = 0;  // 0 without GRO.
+  IpAddress local_ip{};
+};
+
 template <class Value>
-std::optional<Value> find_control_value(msghdr& header, int level, int type) {
+Value read_control_value(const cmsghdr& control) {
+  Value value{};
+  std::memcpy(&value, CMSG_DATA(&control), sizeof value);
+  return value;
+}
+
+ControlValues read_control_values(msghdr& header) {
+  ControlValues values;
   for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
        control = CMSG_NXTHDR(&header, control)) {
-    if (control->cmsg_level == level && control->cmsg_type == type) {
-      Value value{};
-      std::memcpy(&value, CMSG_DATA(control), sizeof value);
-      return value;
+    const std::pair kind(control->cmsg_level, control->cmsg_type);
+    if (kind == std::pair<int, int>(SOL_SOCKET, SCM_TIMESTAMPNS)) {
+      values.timestamp = read_control_value<timespec>(*control);
+    } else if (kind == std::pair<int, int>(SOL_UDP, UDP_GRO)) {
+      values.segment_bytes = read_control_value<int>(*control);
+    } else if (kind == std::pair<int, int>(IPPROTO_IPV6, IPV6_PKTINFO)) {
+      values.local_ip =
+          std::bit_cast<IpAddress>(read_control_value<in6_pktinfo>(*control).ipi6_addr);
+    } else if (kind == std::pair<int, int>(IPPROTO_IP, IP_PKTINFO)) {
+      const in_addr address = read_control_value<in_pktinfo>(*control).ipi_spec_dst;
+      values.local_ip = Address::from_ipv4(ntohl(address.s_addr), 0).ip;
     }
   }
-  return std::nullopt;
-}
-
-Duration get_datagram_age(msghdr& header, WallTime wall_time) {
-  const auto timestamp = find_control_value<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS);
-  const Duration age = wall_time.time_since_epoch() - from_timespec(timestamp.value_or(timespec{}));
-  return validate_datagram_age(age);
-}
-
-IpAddress get_local_ip(msghdr& header) {
-  IpAddress ip{};
-  if (const auto ipv6 = find_control_value<in6_pktinfo>(header, IPPROTO_IPV6, IPV6_PKTINFO)) {
-    std::memcpy(ip.data(), &ipv6->ipi6_addr, ip.size());
-  } else if (const auto ipv4 = find_control_value<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO)) {
-    ip = Address::from_ipv4(ntohl(ipv4->ipi_spec_dst.s_addr), 0).ip;
-  }
-  return ip;
+  return values;
 }
 
 // Requires room after the `msg_controllen` bytes of `header.msg_control`.
@@ -177,15 +182,17 @@ void ReceiveBatch::add_datagrams(std::size_t index, TimePoint now, WallTime wall
   msghdr& header = headers_[index].msg_hdr;
   std::span message(static_cast<std::byte*>(slots_[index].vector.iov_base),
                     headers_[index].msg_len);
+  const ControlValues values = read_control_values(header);
   const std::size_t segment_bytes =
-      find_control_value<int>(header, SOL_UDP, UDP_GRO).value_or(message.size());
-  const Address source = slots_[index].source.to_address();
-  const TimePoint receive_time = now - get_datagram_age(header, wall_time);
-  const IpAddress local_ip = get_local_ip(header);
+      values.segment_bytes != 0 ? values.segment_bytes : message.size();
+  const Duration age = wall_time.time_since_epoch() - from_timespec(values.timestamp);
   do {
-    datagrams_.push_back(
-        {source, message.first(std::min(segment_bytes, message.size())), receive_time, local_ip});
-    message = message.subspan(datagrams_.back().bytes.size());
+    ReceivedDatagram& datagram = datagrams_.emplace_back();
+    datagram.source = slots_[index].source.to_address();
+    datagram.bytes = message.first(std::min(segment_bytes, message.size()));
+    datagram.receive_time = now - validate_datagram_age(age);
+    datagram.local_ip = values.local_ip;
+    message = message.subspan(datagram.bytes.size());
   } while (!message.empty());
 }
 
