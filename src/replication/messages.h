@@ -45,10 +45,11 @@ struct StreamMessage {
   std::uint16_t extra_timeout_ms = 0;
   // If not 0, the receiver is the assigned successor while its worker's load is below this.
   std::uint16_t successor_load_permille = 0;
+  bool defers_events = false;  // See ReplicaHost.
 
   TICKWIRE_FIELDS(term, sequence, offset, sent_offset, slice, hints, last_tick, replicated_tick,
                   saved_tick, trim_tick, match_time, schedule_version, requests_takeover,
-                  extra_timeout_ms, successor_load_permille)
+                  extra_timeout_ms, successor_load_permille, defers_events)
 };
 
 struct StandbyHealth {

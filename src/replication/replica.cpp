@@ -150,7 +150,10 @@ bool Replica::set_durable_tick(Tick tick, TimePoint now) {
   const bool is_awaited = state.durable_tick < std::min(tick, state.get_last_event_tick());
   state.durable_tick = std::max(state.durable_tick, tick);
   if (is_awaited) {
-    implementation_->report_and_update(now);
+    const Standby* const standby = implementation_->get_standby();
+    standby != nullptr && standby->is_durable_report_useful()
+        ? implementation_->report_and_update(now)
+        : implementation_->update(now);
   }
   return is_awaited;
 }

@@ -135,6 +135,9 @@ class ReplicaHost {
   virtual bool has_local_queue() { return false; }
   // True while this worker's probes of other machines take longer than theirs do.
   virtual bool has_slow_probes() { return false; }
+  // True while the worker sends saved events only with the next tick. The acknowledgement of that
+  // tick then tells a primary soon enough what a standby has made durable.
+  virtual bool defers_events() { return false; }
   // When the worker last received a valid datagram of a session of any match.
   virtual TimePoint get_client_receive_time() { return TimePoint::max(); }
   // When a client of any match last acknowledged a new snapshot to the worker.

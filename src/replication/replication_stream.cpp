@@ -139,7 +139,8 @@ void ReplicationStream::send_stream_message(LogOffset offset, ByteSpan slice, By
       .requests_takeover = term_ != 0 && state_->requests_takeover,
       .extra_timeout_ms = static_cast<std::uint16_t>(
           (may_be_late ? state_->options.failure_timeout : min_round_trip_.value_or(0s)) / 1ms),
-      .successor_load_permille = state_->successor.get_load_permille(endpoint_.id)};
+      .successor_load_permille = state_->successor.get_load_permille(endpoint_.id),
+      .defers_events = state_->host.defers_events()};
   state_->send(endpoint_, message, known_revision_);
   if (is_last && timed_sequence_ == 0) {
     timed_sequence_ = sequence_;

@@ -145,6 +145,7 @@ void Standby::follow_schedule(const StreamMessage& stream, TimePoint now) {
   }
   newest_message_ = message;
   is_takeover_requested_ = stream.requests_takeover;
+  primary_defers_events_ = stream.defers_events;
   state_.successor = {state_.get_id(), stream.successor_load_permille};
   primary_.set_extra_timeout(std::chrono::milliseconds(stream.extra_timeout_ms));
   if (stream.schedule_version != state_.schedule_version) {

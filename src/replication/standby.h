@@ -34,6 +34,10 @@ class Standby {
   void handle_replica_gone(ReplicaId id);
   // Sends the primary the current durable tick and health, without waiting for its next message.
   void send_report(TimePoint now);
+  // False if the primary needs a new durable tick only with the acknowledgement of its next frame.
+  [[nodiscard]] bool is_durable_report_useful() const {
+    return !primary_defers_events_ || state_.log.get_last_position().is_final;
+  }
 
   void update(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -74,6 +78,7 @@ class Standby {
   std::pair<Term, std::uint64_t> newest_message_;  // Term and sequence.
   Tick reported_replicated_tick_ = 0;              // It may be past the end of this log.
   bool is_takeover_requested_ = false;             // By the newest message of the primary.
+  bool primary_defers_events_ = false;             // The same.
   std::unique_ptr<MatchConfig> first_config_;      // From a CreationNotice.
   TimePoint update_time_;
   TimePoint end_saved_time_ = kNever;

@@ -166,6 +166,20 @@ TEST(StreamingTest, EventIsSavedWithoutWaitingForTheNextTick) {
   EXPECT_EQ(match.saved_tick, next_tick);
 }
 
+TEST(StreamingTest, DeferredEventCostsNoMessageAndIsSavedWithTheNextTick) {
+  RunningMatch match({.event_probability = 1});
+  match.defers_events = true;
+  match.run_for(100ms);
+  match.message_count = 0;
+  match.run_for(1s);
+  EXPECT_EQ(match.message_count, 60 * 4);
+  for (int count = 0; count < 10; ++count) {
+    const Tick next_tick = match.released.size() + 1;
+    ASSERT_TRUE(match.run_until([&] { return match.released.size() == next_tick; }, 20ms));
+    EXPECT_EQ(match.saved_tick, next_tick - 1);
+  }
+}
+
 TEST(StreamingTest, FrameLostToBothStandbysIsRepeatedBeforeTheNextTick) {
   RunningMatch match({.event_probability = 0});
   match.run_for(5ms);

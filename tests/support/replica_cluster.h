@@ -121,6 +121,7 @@ class ReplicaCluster {
     }
     void handle_hints(ByteSpan /*hints*/, Tick tick) override { hint_tick = tick; }
     void schedule_poll() override {}
+    bool defers_events() override { return cluster.defers_events; }
     StandbyRank get_takeover_rank() override {
       return StandbyRank::of_load(cluster.machines[machine].load);
     }
@@ -376,6 +377,7 @@ class ReplicaCluster {
   TimePoint release_time;
   Duration max_release_gap{};
   std::vector<Status> discard_reasons;
+  bool defers_events = false;  // See ReplicaHost.
   std::size_t message_count = 0;
   std::size_t timeout_count = 0;
   std::size_t voter_message_count = 0;

@@ -37,6 +37,7 @@ class WorkerReplicaHost : public ReplicaHost {
     return services_.gateway.get_snapshot_acknowledgement_time();
   }
   bool has_slow_probes() override { return worker_.peer_delay.is_suspected(); }
+  bool defers_events() override { return services_.gateway.is_highly_loaded(); }
   bool has_local_queue() override { return worker_.peer_delay.has_queue(worker_.get_now()); }
   bool is_starting_standbys() override {
     return worker_.get_now() < worker_.standby_start_end_time;
