@@ -312,3 +312,4 @@
 - [A row that was deleted by hand freed its match's id](deleted-row-frees-id.md)
 - [A restore right after an acknowledgement offered the result again](acknowledgement-unknown-to-holders.md)
 - [A small deterministic game never got input frames](small-game-on-state-frames.md)
+- [A client on a thin link took its varying delay for a drift of its clock](thin-link-taken-for-drift.md)

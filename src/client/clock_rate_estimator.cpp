@@ -13,6 +13,8 @@ constexpr Duration kIntervalDuration = 500ms;
 constexpr double kMinDrift = 0.01;
 // With fewer slopes than the ring holds, from this number on, the minimum is larger in proportion.
 constexpr std::size_t kMinSlopeCount = 5;
+// In standard errors. On a thin link, the changing size of the snapshots makes the slopes noisy.
+constexpr double kMinSignificance = 3;
 constexpr double kMaxDrift = 0.15;
 // If the round trip changes by this share of the apparent drift, the cause is a queue.
 constexpr double kMaxQueueShare = 0.5;
@@ -37,10 +39,12 @@ std::size_t ClockRateEstimator::count_slopes() const {
   return std::min(slope_count_, origin_slopes_.size());
 }
 
-double ClockRateEstimator::find_median(SlopeRing slopes) const {
+ClockRateEstimator::Estimate ClockRateEstimator::find_median(SlopeRing slopes) const {
   const std::size_t count = count_slopes();
   std::ranges::sort(std::span(slopes).first(count));
-  return (slopes[(count - 1) / 2] + slopes[count / 2]) / 2;
+  const double interquartile_range = slopes[count - 1 - (count - 1) / 4] - slopes[(count - 1) / 4];
+  return {(slopes[(count - 1) / 2] + slopes[count / 2]) / 2,
+          interquartile_range / std::sqrt(static_cast<double>(count))};
 }
 
 void ClockRateEstimator::record_slopes(const Interval& earlier, const Interval& later) {
@@ -54,11 +58,12 @@ void ClockRateEstimator::record_slopes(const Interval& earlier, const Interval& 
 }
 
 void ClockRateEstimator::update_rate(TimePoint now) {
-  const double drift = find_median(origin_slopes_);
-  const double min_drift =
-      kMinDrift * static_cast<double>(origin_slopes_.size()) / static_cast<double>(count_slopes());
+  const auto [drift, standard_error] = find_median(origin_slopes_);
+  const double min_drift = std::max(
+      kMinDrift * static_cast<double>(origin_slopes_.size()) / static_cast<double>(count_slopes()),
+      kMinSignificance * standard_error);
   const bool is_drifting = slope_count_ >= kMinSlopeCount && std::abs(drift) >= min_drift &&
-                           find_median(round_trip_slopes_) / drift < kMaxQueueShare;
+                           find_median(round_trip_slopes_).value / drift < kMaxQueueShare;
   correction_ = correct_time(now) - now;
   rate_change_time_ = now;
   rate_ = is_drifting ? 1 - std::clamp(drift, -kMaxDrift, kMaxDrift) : 1;

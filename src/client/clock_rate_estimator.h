@@ -27,10 +27,14 @@ class ClockRateEstimator {
     TimePoint min_origin;  // The earliest arrival time minus server time.
     Duration round_trip_time;
   };
+  struct Estimate {
+    double value = 0;
+    double standard_error = 0;
+  };
   using SlopeRing = std::array<float, 21>;
 
   [[nodiscard]] std::size_t count_slopes() const;
-  [[nodiscard]] double find_median(SlopeRing slopes) const;
+  [[nodiscard]] Estimate find_median(SlopeRing slopes) const;
   void record_slopes(const Interval& earlier, const Interval& later);
   void update_rate(TimePoint now);
 

@@ -26,6 +26,13 @@ bool fits_first_shard(ByteSpan event_block, std::size_t snapshot_size, bool has_
   return max_count == 1 || max_message_size * max_count <= event_block.size() + snapshot_size;
 }
 
+std::uint16_t compute_send_delay_ms(const SessionContext& context, Tick tick, TimePoint now) {
+  const Duration delay = now - context.start_time - get_tick_offset(tick, context.tick_rate);
+  return delay < kMinReportedSendDelay
+             ? 0
+             : static_cast<std::uint16_t>(std::min<std::int64_t>(delay / 1ms, UINT16_MAX));
+}
+
 }  // namespace
 
 SendPlan Session::plan_tick(const TickHistory& history, TimePoint now) {
@@ -145,6 +152,7 @@ void Session::advance_backlog(SnapshotBacklog& backlog, const TickUpdate& update
   message.applied_input = static_cast<std::uint16_t>(entry->applied_input);
   message.baseline_age = entry->tick - entry->baseline;
   message.is_chained = true;
+  message.send_delay_ms = compute_send_delay_ms(context_, entry->tick, now);
   if (link_.send_snapshot(message, entry->payload, {.parity_loss_rate = *plan.backlog_loss_rate},
                           /*is_paced=*/true, now)) {
     ++context_.gateway.stats.snapshot_count;
@@ -172,12 +180,7 @@ void Session::send_tick_message(ServerMessage& message, const TickUpdate& update
   const SnapshotPlan& plan = *update.plan.snapshot;
   message.baseline_age = update.tick - plan.baseline.value_or(update.tick);
   message.is_chained = plan.baseline && plan.baseline > plan.acknowledged;
-  if (const Duration delay =
-          now - context_.start_time - get_tick_offset(update.tick, context_.tick_rate);
-      delay >= kMinReportedSendDelay) {
-    message.send_delay_ms =
-        static_cast<std::uint16_t>(std::min<std::int64_t>(delay / 1ms, UINT16_MAX));
-  }
+  message.send_delay_ms = compute_send_delay_ms(context_, update.tick, now);
   const bool uses_secondary_link = &link != &link_;
   // Only the main link continues a burst in later ticks.
   const bool is_paced = plan.is_paced && !uses_secondary_link;
