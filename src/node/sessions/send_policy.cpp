@@ -333,13 +333,14 @@ bool SendPolicy::plan_backlog(const TickHistory& history, const LinkState& link,
     return false;
   }
   limited_tick_ = tick;
-  if (link.flow == LinkFlow::kClear && !link.has_queue) {
+  if (!link.has_queue) {
     plan.backlog_loss_rate =
         static_cast<float>(get_parity_loss_rate(link, SnapshotKind::kDeferred));
   }
   if (backlog_->plan_delta(tick, !link.has_unsent_shards && plan.backlog_loss_rate)) {
     plan.snapshot = {.kind = SnapshotKind::kDeferred, .baseline = backlog_->get_newest_tick()};
   }
+  plan.extends_stream = !plan.snapshot && !context_.is_shedding() && !context_.gateway.is_highly_loaded;
   return true;
 }
 

@@ -1,5 +1,7 @@
 #include "node/sessions/snapshot_backlog.h"
 
+#include <algorithm>
+
 namespace tickwire {
 namespace {
 
@@ -17,19 +19,22 @@ void SnapshotBacklog::handle_report(std::optional<Tick> acknowledged_tick,
   acknowledged_tick_ = acknowledged_tick;
   while (!entries_.empty() && entries_.front().tick <= acknowledged_tick) {
     byte_count_ -= count_bytes(entries_.front());
-    sent_count_ -= sent_count_ != 0 ? 1 : 0;
     entries_.pop_front();
   }
-  if (sent_count_ == 0 ||
-      entries_.front().last_packet.value_or(reported_packet) >= reported_packet) {
+  if (entries_.empty() || entries_.front().last_packet.value_or(reported_packet) >= reported_packet) {
     return;
   }
-  is_broken_ = is_broken_ || acknowledged_tick != entries_.front().baseline;
-  sent_count_ = 0;
+  // The client holds the next few deltas until this one arrives.
+  Entry& lost = entries_.front();
+  is_broken_ = is_broken_ || acknowledged_tick != lost.baseline;
+  lost.is_sent = false;
+  lost.last_packet.reset();
 }
 
+bool SnapshotBacklog::is_sent() const { return std::ranges::all_of(entries_, &Entry::is_sent); }
+
 bool SnapshotBacklog::has_caught_up(Tick tick) const {
-  if (sent_count_ < entries_.size() ||
+  if (!is_sent() ||
       acknowledged_tick_ != (entries_.empty() ? newest_tick_ : entries_.front().baseline)) {
     return false;
   }
@@ -39,7 +44,7 @@ bool SnapshotBacklog::has_caught_up(Tick tick) const {
 }
 
 bool SnapshotBacklog::plan_delta(Tick tick, bool is_link_idle) {
-  const bool is_drained = is_link_idle && sent_count_ == entries_.size();
+  const bool is_drained = is_link_idle && is_sent();
   if (tick - planned_tick_ < (is_drained ? kMinInterval : kMaxInterval)) {
     return false;
   }
@@ -58,15 +63,17 @@ void SnapshotBacklog::add_entry(Entry entry) {
 }
 
 const SnapshotBacklog::Entry* SnapshotBacklog::take_next_entry(PacketNumber last_packet) {
-  if (sent_count_ != 0 && !entries_[sent_count_ - 1].last_packet) {
-    entries_[sent_count_ - 1].last_packet = last_packet;
+  for (Entry& entry : entries_) {
+    if (entry.is_sent && !entry.last_packet) {
+      entry.last_packet = last_packet;
+    }
   }
-  if (sent_count_ == entries_.size()) {
+  const auto next = std::ranges::find(entries_, false, &Entry::is_sent);
+  if (next == entries_.end()) {
     return nullptr;
   }
-  Entry& entry = entries_[sent_count_++];
-  entry.last_packet.reset();
-  return &entry;
+  next->is_sent = true;
+  return &*next;
 }
 
 }  // namespace tickwire

@@ -23,6 +23,7 @@ class SnapshotBacklog {
     Tick baseline = 0;
     InputSequence applied_input = 0;
     Bytes payload;
+    bool is_sent = false;
     std::optional<PacketNumber> last_packet{};  // Set once all its shards have been sent.
   };
 
@@ -33,7 +34,7 @@ class SnapshotBacklog {
         planned_tick_(transfer_tick),
         max_byte_count_(max_byte_count) {}
 
-  // Removes the acknowledged deltas. If the oldest other one was lost, they are all sent again.
+  // Removes the acknowledged deltas. If the oldest other one was lost, it is sent again.
   void handle_report(std::optional<Tick> acknowledged_tick, PacketNumber reported_packet);
   // True if the client cannot catch up with the backlog.
   [[nodiscard]] bool is_broken() const { return is_broken_; }
@@ -51,8 +52,9 @@ class SnapshotBacklog {
   const Entry* take_next_entry(PacketNumber last_packet);
 
  private:
+  [[nodiscard]] bool is_sent() const;
+
   std::deque<Entry> entries_;
-  std::size_t sent_count_ = 0;  // Of the first entries.
   std::size_t byte_count_ = 0;
   std::optional<Tick> acknowledged_tick_;
   Tick newest_tick_;
