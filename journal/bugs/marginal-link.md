@@ -21,4 +21,19 @@ more often than a delta. The test's limit of 1,500 ms holds for its seed, but fo
 No rule was kept: each gain with outages was a loss with uniform loss. With a queue of 250 ms instead of 1,000, which
 holds two datagrams, no seed was within the limit under any rule, and the worst got no view for 15 s.
 
+**A second cause, fixed.** After the link had slowed down, the long-term rate took up to 9 s to follow. Meanwhile the minimum snapshot rate
+forced snapshots of 5 to 9 kB into a queue of 500 ms. A drop that lasts a second now replaces that rate
+(`SendBudgetTest.LongTermRateOutlastsOnlyADropOfUpToOneSecond`). All simulated, with 48 seeds that were not tuned on:
+
+| Change | Seeds within 1,500 ms | Typical median age in ms |
+| --- | --- | --- |
+| Before, without the [backlog of deltas](../baselines.md) | 10 | 1,047 |
+| With the backlog | 7 | 680 |
+| **And the long-term rate follows a drop of a second** | 29 | 582 |
+| Instead, a harmonic mean as the long-term rate | 30, but a drop of 800 ms left 19 snapshots in a second | 546 |
+| That, and every snapshot goes through the backlog while the link is too slow | 36, but a link that had recovered stayed too slow | 265 |
+
+Starting the backlog after any snapshot that takes 250 ms gained nothing, and deltas of one shard made it worse. The worst seed still has
+no view for 13 s: once a full snapshot is needed, it takes 2 s, can fail, and leaves a backlog that such a link barely reduces.
+
 **Test.** `SnapshotPacingKnownIssueTest.LossyLinkThatBarelyCarriesTheChangesGetsViews`.

@@ -52,7 +52,8 @@ TEST_F(ServerClockTest, GrowingDelayIsDriftOnlyIfTheRoundTripIsConstant) {
 
 // The least delay of each half second of a client that joins on a link of 400 kbit/s.
 TEST_F(ServerClockTest, VaryingDelayOfAThinLinkIsNoDrift) {
-  for (const int delay_ms : {450, 265, 310, 278, 243, 289, 253, 205, 206, 201, 195, 222, 200, 201}) {
+  for (const int delay_ms :
+       {450, 265, 310, 278, 243, 289, 253, 205, 206, 201, 195, 222, 200, 201}) {
     record_ticks(1, std::chrono::milliseconds(delay_ms));
     tick += kTickRate * 3 / 4;
     ASSERT_EQ(clock.get_rate_estimator().get_rate(), 1) << delay_ms;

@@ -54,6 +54,24 @@ TEST(SendBudgetTest, DelayOfOneFrameIsAQueueOnlyOnALinkThatLimitsTheSender) {
   }
 }
 
+TEST(SendBudgetTest, LongTermRateOutlastsOnlyADropOfUpToOneSecond) {
+  SendBudget budget;
+  LinkEstimator estimator;
+  const auto measure_long_term_rate = [&](double burst_rate, int sample_count) {
+    for (int count = 0; count < sample_count; ++count) {
+      budget.handle_sample({.duration = 100ms, .burst_rate = burst_rate, .has_truncation = true},
+                           estimator);
+    }
+    LinkState state;
+    budget.fill_state(state, {});
+    return state.long_term_rate;
+  };
+  constexpr double kLowRate = 15'000;
+  ASSERT_GT(measure_long_term_rate(SendBudget::kInitialRate, 100), 10 * kLowRate);
+  EXPECT_GT(measure_long_term_rate(kLowRate, 10), 5 * kLowRate);
+  EXPECT_LE(measure_long_term_rate(kLowRate, 1), kLowRate);
+}
+
 TEST(SendBudgetTest, LossOnALinkThatPassesBurstsFasterIsNoOverflow) {
   SendBudget budget;
   LinkEstimator estimator;

@@ -340,7 +340,8 @@ bool SendPolicy::plan_backlog(const TickHistory& history, const LinkState& link,
   if (backlog_->plan_delta(tick, !link.has_unsent_shards && plan.backlog_loss_rate)) {
     plan.snapshot = {.kind = SnapshotKind::kDeferred, .baseline = backlog_->get_newest_tick()};
   }
-  plan.extends_stream = !plan.snapshot && !context_.is_shedding() && !context_.gateway.is_highly_loaded;
+  plan.extends_stream =
+      !plan.snapshot && !context_.is_shedding() && !context_.gateway.is_highly_loaded;
   return true;
 }
 

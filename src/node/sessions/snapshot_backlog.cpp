@@ -21,7 +21,8 @@ void SnapshotBacklog::handle_report(std::optional<Tick> acknowledged_tick,
     byte_count_ -= count_bytes(entries_.front());
     entries_.pop_front();
   }
-  if (entries_.empty() || entries_.front().last_packet.value_or(reported_packet) >= reported_packet) {
+  if (entries_.empty() ||
+      entries_.front().last_packet.value_or(reported_packet) >= reported_packet) {
     return;
   }
   // The client holds the next few deltas until this one arrives.

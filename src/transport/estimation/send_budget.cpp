@@ -43,6 +43,9 @@ constexpr double kMinGrowth = 0.02;
 constexpr double kMaxGrowth = 0.25;
 constexpr double kGrowthAcceleration = 1.4;
 constexpr double kGrowthAboveBurstRate = 0.005;
+// A rate that stays below this share of the long-term rate for this long replaces it.
+constexpr double kDropShare = 0.75;
+constexpr Duration kMaxDropDuration = 1s;
 
 // True if less than `min_share` arrived, and the burst rate does not rule out a full queue.
 bool may_overflow(const LinkSample& sample, double min_share) {
@@ -114,7 +117,8 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
                                    !is_near_capacity(sample));
   rate_ = std::clamp(rate_, kMinRate, kMaxRate);
   mean_rate_ += (rate_ - mean_rate_) / 6;
-  long_term_rate_ += (rate_ - long_term_rate_) / 24;
+  drop_duration_ = rate_ < kDropShare * long_term_rate_ ? drop_duration_ + sample.duration : 0s;
+  long_term_rate_ += (rate_ - long_term_rate_) / (drop_duration_ > kMaxDropDuration ? 1 : 24);
   idle_time_ = estimator.predict_idle_time(rate_, is_congested) - kBurstTime;
 }
 

@@ -76,6 +76,7 @@ class SendBudget {
   double rate_ = kInitialRate;
   double mean_rate_ = rate_;
   double long_term_rate_ = 0;  // Starts at 0, because the initial rate is not a measurement.
+  Duration drop_duration_{};   // For how long the rate has been well below that.
   double capacity_ = 0;        // From the gaps between shards, or 0 before the first.
   double growth_ = 0.25;       // Per sample.
   TimePoint idle_time_ = TimePoint::min();
