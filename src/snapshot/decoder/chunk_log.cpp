@@ -6,6 +6,7 @@ void ChunkLog::restart_at(Tick tick) {
   boundaries.assign(1, {tick});
   bytes.clear();
   additions.clear();
+  added_values.clear();
 }
 
 std::size_t ChunkLog::count_table_bytes(std::size_t size) const {
@@ -27,10 +28,13 @@ void ChunkLog::discard_before(Tick tick) {
   bytes.erase(bytes.begin(), bytes.begin() + static_cast<std::ptrdiff_t>(start.byte_end));
   additions.erase(additions.begin(),
                   additions.begin() + static_cast<std::ptrdiff_t>(start.addition_end));
+  added_values.erase(added_values.begin(),
+                     added_values.begin() + static_cast<std::ptrdiff_t>(start.value_end));
   boundaries.erase(boundaries.begin(), first);
   for (Boundary& boundary : boundaries) {
     boundary.byte_end -= start.byte_end;
     boundary.addition_end -= start.addition_end;
+    boundary.value_end -= start.value_end;
   }
 }
 

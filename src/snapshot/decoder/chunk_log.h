@@ -12,6 +12,7 @@ struct ChunkLog {
     Tick tick = 0;
     std::size_t byte_end = 0;
     std::size_t addition_end = 0;
+    std::size_t value_end = 0;
     std::size_t table_size = 0;  // The bytes of the tables in the chunk that ends here.
     bool is_skipped = false;     // The tick had no snapshot.
   };
@@ -30,11 +31,11 @@ struct ChunkLog {
   // May remove the boundaries before `tick`. Requires that the newest is not one of them.
   void discard_before(Tick tick);
 
-  std::vector<Boundary> boundaries;  // Oldest first.
-  Bytes bytes;                       // Each chunk after its size.
-  // For each object that a chunk added: its public columns in record order, and then its index.
-  std::vector<std::int32_t> additions;
-  // For each object that the last chunk updated by one tick: its index, and then its residuals.
+  std::vector<Boundary> boundaries;        // Oldest first.
+  Bytes bytes;                             // Each chunk after its size.
+  std::vector<std::uint16_t> additions;    // The indices of the objects that the chunks added.
+  std::vector<std::int32_t> added_values;  // The public columns of each, in record order.
+  // Of the record of each object of ChunkModel::updated, if the last chunk spans one tick.
   std::vector<std::int32_t> residuals;
   RecordFormats formats;
   std::vector<RecordTable> tables;

@@ -40,14 +40,15 @@ class ChunkReader {
     }
     for_each_bit(added, [&](std::size_t index) { read_addition(index); });
     std::ranges::transform(alive_, added, alive_.begin(), std::bit_or());
-    log_.boundaries.push_back({end_tick_, byte_end, log_.additions.size(), table_size, is_skipped});
+    log_.boundaries.push_back({end_tick_, byte_end, log_.additions.size(), log_.added_values.size(),
+                               table_size, is_skipped});
     return reader_.is_complete();
   }
 
   bool skip_chunk(std::size_t byte_end) {
     const bool is_valid = read_header();
-    log_.boundaries.push_back({end_tick_, byte_end, log_.additions.size(), /*table_size=*/0,
-                               reader_.read_flag(log_.model.is_skipped)});
+    log_.boundaries.push_back({end_tick_, byte_end, log_.additions.size(), log_.added_values.size(),
+                               /*table_size=*/0, reader_.read_flag(log_.model.is_skipped)});
     return is_valid;
   }
 
@@ -181,7 +182,6 @@ class ChunkReader {
     }
     records_.apply_update(type, record_class, age_, index - type.range.first_index, previous);
     if (age_ == 1) {
-      log_.residuals.push_back(static_cast<std::int32_t>(index));
       for (std::size_t value = 0; value < value_count; ++value) {
         log_.residuals.push_back(records_.get_residual(value));
       }
@@ -193,11 +193,18 @@ class ChunkReader {
     std::vector<std::int32_t>& residuals = target_.scratch.previous_residuals;
     residuals = log_.residuals;
     log_.residuals.clear();
-    for (std::size_t offset = 0; offset < residuals.size();) {
-      const auto index = static_cast<std::size_t>(residuals[offset++]);
-      target_.scratch.residual_offsets[index] = static_cast<std::uint32_t>(offset);
-      offset +=
-          log_.formats.get_format(plan_.get_type_at(index), RecordClass::kChained).values.size();
+    if (!has_follow_ups_) {
+      return;
+    }
+    std::uint32_t offset = 0;
+    for (const TypePlan& type : plan_.types) {
+      const std::size_t value_count =
+          log_.formats.get_format(type, RecordClass::kChained).values.size();
+      std::uint32_t* const offsets =
+          target_.scratch.residual_offsets.data() + type.range.first_index;
+      for_each_bit(
+          get_blocks(ConstMaskSpan(log_.model.updated), type.range),
+          [&](std::size_t slot) { offsets[slot] = std::exchange(offset, offset + value_count); });
     }
   }
 
@@ -258,10 +265,10 @@ class ChunkReader {
     }
     if (age_ != 0) {
       for (const std::uint8_t column : type.public_columns) {
-        log_.additions.push_back(
+        log_.added_values.push_back(
             static_cast<std::int32_t>(type.get_word(target_.view, column, slot)));
       }
-      log_.additions.push_back(static_cast<std::int32_t>(index));
+      log_.additions.push_back(static_cast<std::uint16_t>(index));
     }
   }
 

@@ -9,8 +9,17 @@ namespace tickwire {
 
 // Its content means nothing from one chunk to the next.
 struct ChunkScratch {
-  explicit ChunkScratch(const WorldLayout& layout) : residual_offsets(layout.index_count) {}
+  explicit ChunkScratch(const WorldLayout& layout) : residual_offsets(layout.index_count) {
+    recent_additions.reserve(layout.index_count);
+  }
 
+  // An object with direct columns that a chunk after the baseline, but not the last, has added.
+  struct RecentAddition {
+    std::uint16_t index = 0;
+    std::uint16_t age = 0;
+  };
+
+  std::vector<RecentAddition> recent_additions;
   std::vector<std::int32_t> previous_residuals;
   std::vector<std::uint32_t> residual_offsets;  // By object index.
 };

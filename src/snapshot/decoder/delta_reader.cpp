@@ -1,34 +1,11 @@
 #include "snapshot/decoder/delta_reader.h"
 
-#include <functional>
-
 #include "snapshot/decoder/record_reader.h"
 #include "snapshot/decoder/view_prediction.h"
 #include "world/world_access.h"
 
 namespace tickwire {
 namespace {
-
-// Removes the objects that chunks have added since `baseline` from `mask`, and calls
-// `visit(type, slot, age, values)` with the last addition of each, the newest first.
-template <class Visitor>
-void remove_additions(const PayloadTarget& target, Tick baseline, MaskSpan mask, Visitor visit) {
-  const std::span boundaries = target.log.find_boundaries(baseline);
-  for (std::size_t position = boundaries.size() - 1; position > 0; --position) {
-    const auto age = static_cast<Word>(target.view.get_tick() - boundaries[position].tick);
-    const std::int32_t* first = target.log.additions.data() + boundaries[position - 1].addition_end;
-    const std::int32_t* entry = target.log.additions.data() + boundaries[position].addition_end;
-    while (entry != first) {
-      const auto index = static_cast<std::size_t>(*--entry);
-      const TypePlan& type = target.plan.get_type_at(index);
-      entry -= type.public_columns.size();
-      if (test_bit(mask, index)) {
-        mask[index / 64] ^= std::uint64_t{1} << (index % 64);
-        visit(type, index - type.range.first_index, age, entry);
-      }
-    }
-  }
-}
 
 // Overwrites a column of the view with that of `source`, and with zeros in free slots.
 void copy_column(const TypePlan& type, const ColumnPlan& column, const World& source, World& view) {
@@ -76,6 +53,32 @@ void predict_from_addition(const PayloadTarget& target, const TypePlan& type, st
   }
   for (const std::uint8_t column : type.private_columns) {
     words[type.columns[column].first_word + slot] = 0;
+  }
+}
+
+// Removes the objects that chunks have added since `baseline` from `kept`, and predicts each from
+// its last addition. Lists the recent additions, the newest first.
+void predict_from_additions(const PayloadTarget& target, Tick baseline, MaskSpan kept) {
+  const ChunkLog& log = target.log;
+  const std::span boundaries = log.find_boundaries(baseline);
+  const std::int32_t* values = log.added_values.data() + log.added_values.size();
+  std::size_t entry = log.additions.size();
+  target.scratch.recent_additions.clear();
+  for (std::size_t position = boundaries.size() - 1; position > 0; --position) {
+    const auto age = static_cast<std::uint16_t>(target.view.get_tick() - boundaries[position].tick);
+    while (entry != boundaries[position - 1].addition_end) {
+      const std::uint16_t index = log.additions[--entry];
+      const TypePlan& type = target.plan.get_type_at(index);
+      values -= type.public_columns.size();
+      if (!test_bit(kept, index)) {
+        continue;
+      }
+      kept[index / 64] ^= std::uint64_t{1} << (index % 64);
+      predict_from_addition(target, type, index - type.range.first_index, age, values);
+      if (age != 0 && log.formats.get_direct_columns(type) != 0) {
+        target.scratch.recent_additions.push_back({index, age});
+      }
+    }
   }
 }
 
@@ -159,15 +162,15 @@ void read_direct_section(RangeReader& reader, const PayloadTarget& target, Tick 
       records.apply_update(type, RecordClass::kDirect, baseline_age, slot);
     });
   }
+  const std::span recent_additions(target.scratch.recent_additions);
+  const bool has_flags = !recent_additions.empty() && reader.read_flag(kDirectSubsetProbability);
   FlagModel is_updated;
-  std::ranges::copy(target.view.get_alive_mask().get_words(), kept.begin());
-  remove_additions(
-      target, baseline, kept,
-      [&](const TypePlan& type, std::size_t slot, Word age, const std::int32_t*) {
-        if (age != 0 && log.formats.get_direct_columns(type) != 0 && reader.read_flag(is_updated)) {
-          records.apply_update(type, RecordClass::kDirect, age, slot);
-        }
-      });
+  for (const auto [index, age] : recent_additions) {
+    if (!has_flags || reader.read_flag(is_updated)) {
+      const TypePlan& type = target.plan.get_type_at(index);
+      records.apply_update(type, RecordClass::kDirect, age, index - type.range.first_index);
+    }
+  }
 }
 
 }  // namespace
@@ -178,8 +181,7 @@ bool apply_delta_sections(ByteSpan input, PlayerIndex viewer, const World* basel
   if (baseline != nullptr) {
     std::ranges::copy(target.view.get_alive_mask().get_words(), kept.begin());
     predict_from_baseline(target, *baseline);
-    remove_additions(target, baseline->get_tick(), kept,
-                     std::bind_front(predict_from_addition, std::cref(target)));
+    predict_from_additions(target, baseline->get_tick(), kept);
   }
   BitReader bits(input);
   if (bits.read_bool()) {

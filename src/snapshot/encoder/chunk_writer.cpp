@@ -41,15 +41,52 @@ HWY_INLINE void write_generation(RangeWriter& writer, GenerationModel& model,
 class ChunkWriter {
  public:
   ChunkWriter(const PayloadRequest& request, const ChunkPlan& chunk, ChunkContext& context,
-              MembershipLog& log, std::byte* output)
+              MembershipLog& log, ChunkBuffers& buffers)
       : request_(request),
         plan_(request.plan),
         chunk_(chunk),
         context_(context),
         model_(context.model),
         log_(log),
-        additions_(chunk.additions.select(request.lists.additions)),
-        writer_(output) {}
+        added_indices_(chunk.additions.select(request.lists.additions)),
+        additions_(buffers.additions.reserve(plan_.layout->index_count)),
+        writer_(reserve_section(plan_, buffers.bytes)) {}
+
+  // Sets `additions_` and `added_types_`, and extends the log. The records arrive in the cache
+  // while the rest of the chunk is written.
+  HWY_NOINLINE void describe_additions() {
+    static_assert(kEntry == 0 && kRecentEntry == 1 && kAbsoluteSpawn == 2 && kIsAnchored == 1);
+    const SharedRecords& records = request_.records;
+    const std::array intervals{records.get_set(RecordClass::kAbsolute).intervals,
+                               records.get_set(RecordClass::kSpawn).intervals};
+    const std::uint16_t* const anchors = records.get_anchor_indices();
+    const std::uint8_t* const spawn_ages = request_.window.get_spawn_ages().data();
+    const std::uint16_t* const generations = WorldAccess::get_generations(request_.world).data();
+    const std::uint64_t* const direct_objects = request_.division.direct_objects.data();
+    const std::uint64_t* const kept = chunk_.kept.data();
+    const TypeId* const block_types = plan_.layout->block_types.data();
+    const std::size_t age = chunk_.age;
+    const std::size_t horizon = chunk_.horizon;
+    const auto tick = static_cast<std::uint8_t>(request_.world.get_tick());
+    MembershipLog::Addition* entry = log_.additions.reserve_values(added_indices_.size());
+    ChunkAddition* addition = additions_;
+    for (const std::size_t index : added_indices_) {
+      const std::uint8_t type = block_types[index / 64].index;
+      const std::size_t is_new = spawn_ages[index] < age ? 1 : 0;
+      // An added object is not kept. A branch would be unpredictable.
+      const std::size_t anchor = index ^ ((index ^ anchors[index]) & (0 - is_new));
+      const std::size_t is_anchored = kept[anchor / 64] >> anchor % 64 & 1;
+      const Interval* const record = intervals[is_anchored] + index;
+      hwy::Prefetch(record);
+      added_types_[is_anchored] |= std::uint64_t{1} << type;
+      *addition++ = {
+          record, generations[index], type,
+          static_cast<AdditionKind>((spawn_ages[index] < horizon ? 1 : 0) + is_new + is_anchored)};
+      *entry++ = {static_cast<std::uint16_t>(index), tick,
+                  (is_new & ~direct_objects[index / 64]) != 0};
+    }
+    log_.additions.commit_values(entry);
+  }
 
   void write_header() {
     writer_.write_flag(chunk_.restarts, kRestartProbability);
@@ -80,14 +117,10 @@ class ChunkWriter {
       write_floors();
     }
     context_.find_stale_tables(request_.tables);
-    const std::uint64_t stale_types =
-        context_.stale_types[locate_type_table(RecordClass::kAbsolute)] |
-        context_.stale_types[locate_type_table(RecordClass::kSpawn)];
-    for (const std::size_t index : stale_types != 0 ? additions_ : Indices()) {
-      if (const std::size_t type = get_type_index(index); (stale_types >> type & 1) != 0) {
-        update_table(type, request_.records.is_anchored(chunk_, index) ? RecordClass::kSpawn
-                                                                       : RecordClass::kAbsolute);
-      }
+    for (const RecordClass record_class : {RecordClass::kAbsolute, RecordClass::kSpawn}) {
+      const std::size_t offset = locate_type_table(record_class);
+      for_each_bit(context_.stale_types[offset] & added_types_[offset], 0,
+                   [&](std::size_t type) HWY_ATTR { write_table(type, offset); });
     }
     update_tables(RecordClass::kChained, chunk_.age, chunk_.kept);
     if (!chunk_.updated.empty()) {
@@ -139,19 +172,24 @@ class ChunkWriter {
     }
   }
 
-  void update_table(std::size_t type, RecordClass record_class, std::size_t age = 1) {
+  // `offset` is a result of locate_type_table.
+  HWY_NOINLINE void write_table(std::size_t type, std::size_t offset) {
+    const std::size_t index = type * kTablesPerType + offset;
+    context_.stale_types[offset] ^= std::uint64_t{1} << type;
+    context_.table_versions[index] = request_.tables.get_versions()[index];
+    write_table_index(index);
+    append_table(writer_, request_.tables.get_serialized_table(index));
+  }
+
+  void update_table(std::size_t type, RecordClass record_class, std::size_t age) {
     const std::size_t offset = locate_type_table(record_class, age);
     if ((context_.stale_types[offset] >> type & 1) != 0) [[unlikely]] {
-      const std::size_t index = type * kTablesPerType + offset;
-      context_.stale_types[offset] ^= std::uint64_t{1} << type;
-      context_.table_versions[index] = request_.tables.get_versions()[index];
-      write_table_index(index);
-      append_table(writer_, request_.tables.get_serialized_table(index));
+      write_table(type, offset);
     }
   }
 
   void update_tables(RecordClass record_class, std::size_t age, ConstMaskSpan kept) {
-    if (age == 0) {
+    if (age == 0 || context_.stale_types[locate_type_table(record_class, age)] == 0) {
       return;
     }
     const ConstMaskSpan updated = request_.records.get_set(record_class, age).objects;
@@ -189,7 +227,7 @@ class ChunkWriter {
   }
 
   HWY_NOINLINE void write_added_indices() {
-    SubsetWriter(plan_, kIndexRanks, additions_)
+    SubsetWriter(plan_, kIndexRanks, added_indices_)
         .write_subset(
             writer_, model_.additions, std::max<Word>(static_cast<Word>(chunk_.age), 1),
             [](std::size_t index) { return index; }, [](RangeWriter&, std::size_t, std::size_t) {});
@@ -279,67 +317,37 @@ class ChunkWriter {
 
   // `age` is that of the chunk. The loop is much shorter if it is a constant.
   HWY_INLINE void write_additions(const Word age) {
-    const SharedRecords& records = request_.records;
-    const ChangeWindow& window = request_.window;
-    const std::array intervals{records.get_set(RecordClass::kAbsolute).intervals,
-                               records.get_set(RecordClass::kSpawn).intervals};
-    const Piece* const pieces = records.get_pieces();
-    const std::uint8_t* const spawn_ages = window.get_spawn_ages().data();
-    const std::uint16_t* const generations = WorldAccess::get_generations(request_.world).data();
-    const std::uint64_t* const direct_objects = request_.division.direct_objects.data();
+    const Piece* const pieces = request_.records.get_pieces();
     const std::uint64_t* const previous = chunk_.previous.data();
-    const TypeId* const block_types = plan_.layout->block_types.data();
+    const ChangeWindow& window = request_.window;
     ChunkModel::TypeModel* const models = model_.types.data();
-    const std::size_t horizon = chunk_.horizon;
-    const Word tick_bits = std::bit_cast<Word>(
-        MembershipLog::Addition{.tick = static_cast<std::uint8_t>(request_.world.get_tick())});
-    constexpr Word kSpawnBits =
-        std::bit_cast<Word>(MembershipLog::Addition{.is_chained_spawn = true});
-    MembershipLog::Addition* entry = log_.additions.reserve_values(additions_.size());
+    const ChunkAddition* addition = additions_;
     RangeWriter writer = writer_;
-    for (const Word index : additions_) {
-      ChunkModel::TypeModel& model = models[block_types[index / 64].index];
-      const Word spawn_age = spawn_ages[index];
-      const Word is_anchored = records.is_anchored(chunk_, index) ? 1 : 0;
-      const Interval& record = intervals[is_anchored][index];
-      hwy::Prefetch(&record);
-      const Word is_new = spawn_age < age ? 1 : 0;
-      *entry++ = std::bit_cast<MembershipLog::Addition>(
-          index | tick_bits |
-          (is_new & ~static_cast<Word>(direct_objects[index / 64])) * kSpawnBits);
-      const auto write_spawn_age = [&]() HWY_ATTR {
-        if (age > 1) {
-          writer.write_bits(spawn_age, get_spawn_age_bits(age));
-        }
-      };
+    for (const std::size_t index : added_indices_) {
+      const auto [record, generation, type, kind] = *addition++;
+      ChunkModel::TypeModel& model = models[type];
+      bool has_generation = true;
       if (age == 0) {
-        const bool is_at_centre = generations[index] == model.generations.centre;
-        writer.write_flag(is_at_centre, model_.is_at_centre);
-        if (!is_at_centre) {
-          write_generation(writer, model.generations, generations[index]);
-        }
+        has_generation = generation != model.generations.centre;
+        writer.write_flag(!has_generation, model_.is_at_centre);
       } else if ((previous[index / 64] >> index % 64 & 1) != 0) {
-        const bool is_successor = generations[index] == window.find_old_generation(index, age) + 1;
-        writer.write_symbol(is_anchored * kIsAnchored + (is_successor ? 0 : kHasGeneration),
+        has_generation = generation != window.find_old_generation(index, age) + 1;
+        writer.write_symbol((kind & kIsAnchored) + (has_generation ? kHasGeneration : 0),
                             model.additions[1]);
-        write_spawn_age();
-        if (!is_successor) [[unlikely]] {
-          write_generation(writer, model.generations, generations[index]);
-        }
       } else {
-        static_assert(kEntry == 0 && kRecentEntry == 1 && kAbsoluteSpawn == 2 && kIsAnchored == 1);
-        const Word kind = (spawn_age < horizon ? 1 : 0) + is_new + is_anchored;
         writer.write_symbol(kind, model.additions[0]);
         if (kind == kRecentEntry) [[unlikely]] {
-          writer.write_number(spawn_age - age);
-        } else if (is_new != 0) {
-          write_spawn_age();
+          writer.write_number(window.get_spawn_ages()[index] - age);
         }
-        write_generation(writer, model.generations, generations[index]);
       }
-      writer.write_record(record, pieces);
+      if (age > 1 && kind >= kAbsoluteSpawn) {
+        writer.write_bits(window.get_spawn_ages()[index], get_spawn_age_bits(age));
+      }
+      if (has_generation) {
+        write_generation(writer, model.generations, generation);
+      }
+      writer.write_record(*record, pieces);
     }
-    log_.additions.commit_values(entry);
     writer_ = writer;
   }
 
@@ -353,7 +361,10 @@ class ChunkWriter {
   ChunkContext& context_;
   ChunkModel& model_;
   MembershipLog& log_;
-  const Indices additions_;
+  const Indices added_indices_;
+  ChunkAddition* const additions_;
+  // By RecordClass: a bit for each type that has an addition with such a record.
+  std::array<std::uint64_t, 2> added_types_{};
   RangeWriter writer_;
   RankedMask candidates_;  // The objects of the previous view that are not replaced by an addition.
   MaskBuffer exited_;
@@ -365,8 +376,9 @@ class ChunkWriter {
 }  // namespace
 
 ByteSpan encode_chunk(const PayloadRequest& request, const ChunkPlan& chunk, ChunkContext& context,
-                      MembershipLog& log, bool precedes_direct_section, std::byte* output) {
-  ChunkWriter writer(request, chunk, context, log, output);
+                      MembershipLog& log, bool precedes_direct_section, ChunkBuffers& buffers) {
+  ChunkWriter writer(request, chunk, context, log, buffers);
+  writer.describe_additions();
   writer.write_header();
   writer.write_tables(precedes_direct_section);
   return writer.write_objects();
@@ -381,10 +393,9 @@ namespace tickwire {
 HWY_EXPORT(encode_chunk);
 
 ByteSpan write_chunk(const PayloadRequest& request, const ChunkPlan& chunk, ChunkContext& context,
-                     MembershipLog& log, bool precedes_direct_section,
-                     UninitializedBuffer<std::byte>& buffer) {
+                     MembershipLog& log, bool precedes_direct_section, ChunkBuffers& buffers) {
   return HWY_DYNAMIC_DISPATCH(encode_chunk)(request, chunk, context, log, precedes_direct_section,
-                                            reserve_section(request.plan, buffer));
+                                            buffers);
 }
 
 }  // namespace tickwire

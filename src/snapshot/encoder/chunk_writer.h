@@ -5,10 +5,22 @@
 
 namespace tickwire {
 
-// The result refers to `buffer`. A chunk that `precedes_direct_section` has its tables too. `log`
+struct ChunkAddition {
+  const Interval* record;
+  std::uint16_t generation;
+  std::uint8_t type;
+  AdditionKind kind;
+};
+
+// Memory that writing reuses.
+struct ChunkBuffers {
+  UninitializedBuffer<std::byte> bytes;
+  UninitializedBuffer<ChunkAddition> additions;
+};
+
+// The result refers to `buffers`. A chunk that `precedes_direct_section` has its tables too. `log`
 // has the objects of the earlier chunks that a client may apply with it, and gets its own.
 ByteSpan write_chunk(const PayloadRequest& request, const ChunkPlan& chunk, ChunkContext& context,
-                     MembershipLog& log, bool precedes_direct_section,
-                     UninitializedBuffer<std::byte>& buffer);
+                     MembershipLog& log, bool precedes_direct_section, ChunkBuffers& buffers);
 
 }  // namespace tickwire

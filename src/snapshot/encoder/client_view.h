@@ -31,6 +31,8 @@ struct ChunkPlan {
 
 // An object with direct columns that a chunk after the baseline has added.
 struct RecentAddition {
+  bool operator==(const RecentAddition&) const = default;
+
   std::uint16_t index;
   std::uint16_t age;  // Of the end of that chunk; at least 1.
 };

@@ -44,17 +44,30 @@ HWY_NOINLINE void write_direct_subset(RangeWriter& writer, const PayloadRequest&
                              [&](std::size_t index) HWY_ATTR { return set.get_rank(index); });
 }
 
+// True if `other` has a payload with the same direct section as that of `request`.
+HWY_INLINE bool have_equal_sections(const PayloadRequest& request, const ClientView& other) {
+  const ClientView& view = request.view;
+  const std::vector<RecentAddition>& additions = request.lists.recent_additions;
+  return other.has_payload && view.age == other.age &&
+         std::ranges::all_of(
+             request.division.direct_blocks,
+             [&](std::size_t block) { return view.kept[block] == other.kept[block]; }) &&
+         std::ranges::equal(view.recent_additions.select(additions),
+                            other.recent_additions.select(additions));
+}
+
 // Writes one section after the other to the same memory.
 class DirectWriter {
  public:
   explicit DirectWriter(std::byte* output) : output_(output), writer_(output) {}
 
-  [[nodiscard]] const PayloadRequest* get_request() const { return request_; }
+  [[nodiscard]] std::span<const PayloadRequest> get_requests() const { return requests_; }
   [[nodiscard]] bool has_records() const { return !indices_.empty(); }
 
-  // Writes all that precedes the records.
-  HWY_INLINE void start_section(const PayloadRequest& request) {
-    request_ = &request;
+  // Writes all that precedes the records of the section that `requests` share.
+  HWY_INLINE void start_section(std::span<const PayloadRequest> requests) {
+    requests_ = requests;
+    const PayloadRequest& request = requests.front();
     writer_ = RangeWriter(output_);
     const ClientView& view = request.view;
     if (view.age == 0 || request.division.direct_blocks.empty()) {
@@ -70,6 +83,7 @@ class DirectWriter {
       end = append_word_bits(kept[block] & recorded[block], block * 64, end);
     }
     intervals_ = records.intervals;
+    pieces_ = request.records.get_pieces();
     indices_ = {buffer_.data(), end};
     writer_.write_flag(unchanged_bits != 0, kDirectSubsetProbability);
     if (unchanged_bits != 0) {
@@ -80,7 +94,6 @@ class DirectWriter {
   // Writes records of both sections in turn, until one has none left.
   HWY_NOINLINE void interleave_records(DirectWriter& other) {
     const std::size_t count = std::min(indices_.size(), other.indices_.size());
-    const Piece* const pieces = request_->records.get_pieces();
     RangeWriter first_writer = writer_;
     RangeWriter second_writer = other.writer_;
     const Interval* const first_intervals = intervals_;
@@ -89,31 +102,39 @@ class DirectWriter {
     other.indices_ = other.indices_.subspan(count);
     const std::uint16_t* const first_end = indices_.data();
     const std::uint16_t* const second_end = other.indices_.data();
-#pragma GCC unroll 2
     for (auto offset = -static_cast<std::ptrdiff_t>(count); offset != 0; ++offset) {
-      first_writer.write_record(first_intervals[first_end[offset]], pieces);
-      second_writer.write_record(second_intervals[second_end[offset]], pieces);
+      first_writer.write_record(first_intervals[first_end[offset]], pieces_);
+      second_writer.write_record(second_intervals[second_end[offset]], pieces_);
     }
     writer_ = first_writer;
     other.writer_ = second_writer;
   }
 
   HWY_NOINLINE ByteSpan finish_section() {
-    const PayloadRequest& request = *std::exchange(request_, nullptr);
+    const PayloadRequest& request = std::exchange(requests_, {}).front();
     const SharedRecords& records = request.records;
     const Piece* const pieces = records.get_pieces();
     RangeWriter writer = writer_;
     for (const std::size_t index : std::exchange(indices_, {})) {
       writer.write_record(intervals_[index], pieces);
     }
+    const std::span additions =
+        request.view.recent_additions.select(request.lists.recent_additions);
+    const auto has_record = [&](RecentAddition addition) {
+      return test_bit(records.get_set(RecordClass::kDirect, addition.age).objects, addition.index);
+    };
+    const bool has_flags = !std::ranges::all_of(additions, has_record);
+    if (!additions.empty()) {
+      writer.write_flag(has_flags, kDirectSubsetProbability);
+    }
     FlagModel is_updated;
-    for (const auto [index, age] :
-         request.view.recent_additions.select(request.lists.recent_additions)) {
-      const RecordSet& set = records.get_set(RecordClass::kDirect, age);
-      const bool has_record = test_bit(set.objects, index);
-      writer.write_flag(has_record, is_updated);
-      if (has_record) {
-        writer.write_record(set.intervals[index], pieces);
+    for (const RecentAddition addition : additions) {
+      if (has_flags) {
+        writer.write_flag(has_record(addition), is_updated);
+      }
+      if (!has_flags || has_record(addition)) {
+        writer.write_record(
+            records.get_set(RecordClass::kDirect, addition.age).intervals[addition.index], pieces);
       }
     }
     return writer.finish();
@@ -121,9 +142,10 @@ class DirectWriter {
 
  private:
   std::byte* output_;
-  const PayloadRequest* request_ = nullptr;  // Null between two sections.
+  std::span<const PayloadRequest> requests_;  // Empty between two sections.
   RangeWriter writer_;
   const Interval* intervals_ = nullptr;
+  const Piece* pieces_ = nullptr;
   Indices indices_;  // The objects whose records are still to be written.
   IndexBuffer buffer_;
 };
@@ -136,21 +158,25 @@ void encode_direct_sections(std::span<const PayloadRequest> requests, DirectBuff
   DirectWriter first(reserve_section(plan, buffers[0]));
   DirectWriter second(reserve_section(plan, buffers[1]));
   const auto finish_section = [&](DirectWriter& writer) HWY_ATTR {
-    if (const PayloadRequest* const request = writer.get_request()) {
-      handle_section(*request, writer.finish_section());
+    if (const std::span group = writer.get_requests(); !group.empty()) {
+      handle_section(group, writer.finish_section());
     }
   };
-  for (const PayloadRequest& request : requests) {
-    if (!request.view.has_payload) {
+  for (std::size_t count = 1; !requests.empty();
+       requests = requests.subspan(std::exchange(count, 1))) {
+    if (!requests.front().view.has_payload) {
       continue;
+    }
+    while (count < requests.size() && have_equal_sections(requests.front(), requests[count].view)) {
+      ++count;
     }
     if (first.has_records() && second.has_records()) {
       first.interleave_records(second);
     }
     DirectWriter& writer = first.has_records() ? second : first;
     finish_section(writer);
-    request.view.stream->prefetch_window();
-    writer.start_section(request);
+    requests.front().view.stream->prefetch_window();
+    writer.start_section(requests.first(count));
   }
   if (first.has_records() && second.has_records()) {
     first.interleave_records(second);

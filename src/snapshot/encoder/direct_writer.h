@@ -11,9 +11,11 @@ namespace tickwire {
 using DirectBuffers = std::array<UninitializedBuffer<std::byte>, 2>;
 
 // The section is valid during the call.
-using SectionHandler = std::function<void(const PayloadRequest& request, ByteSpan section)>;
+using SectionHandler =
+    std::function<void(std::span<const PayloadRequest> requests, ByteSpan section)>;
 
-// Calls `handle_section` for each request that has a payload, in any order.
+// Calls `handle_section` with the requests that have a payload, in any order. Neighbours with the
+// same section share a call.
 void write_direct_sections(std::span<const PayloadRequest> requests, DirectBuffers& buffers,
                            const SectionHandler& handle_section);
 

@@ -202,7 +202,11 @@ void SnapshotEncoder::encode(std::span<SnapshotRequest> requests, Bytes& output)
   window.scan_ticks(views.back().age);
   records.start_tick(history_, state_->division.formats, state_->floor_finder.get_floors(), window,
                      state_->tables);
-  for (ClientView& view : views) {
+  for (std::size_t index = 0; index < views.size(); ++index) {
+    if (constexpr std::size_t kDistance = 2; index + kDistance < views.size()) {
+      views[index + kDistance].stream->prefetch_for_plan();
+    }
+    ClientView& view = views[index];
     state_->planner.plan_view(view, requests[view.request_index], window, workspace.lists);
     records.add_view(view, workspace.lists);
   }

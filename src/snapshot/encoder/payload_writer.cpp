@@ -26,9 +26,15 @@ std::size_t choose_block_size(const ViewerStream& stream,
   return is_trimmed ? room : size;
 }
 
-// Writes the chunks since the baseline, with the older ones folded into the newer ones. The rest of
-// the payload has `other_size` bytes.
-void write_window(const PayloadRequest& request, std::size_t other_size, Bytes& output) {
+// The part of a payload that holds its chunks.
+struct Window {
+  std::size_t code = 0;  // 0 for a standalone chunk.
+  ByteSpan older;        // To be folded into `block`.
+  ByteSpan block;
+};
+
+// Divides the chunks since the baseline. The rest of the payload has `other_size` bytes.
+Window select_window(const PayloadRequest& request, std::size_t other_size) {
   const SnapshotRequest& options = request.options;
   const ViewerStream& stream = *request.view.stream;
   const std::span boundaries = stream.find_boundaries(*options.baseline);
@@ -40,10 +46,7 @@ void write_window(const PayloadRequest& request, std::size_t other_size, Bytes& 
       may_fold ? window.last(choose_block_size(stream, boundaries, options.redundancy, other_size))
                : window;
   const ByteSpan older = window.first(window.size() - block.size());
-  ByteWriter writer(output);
-  writer.write_varint(older.size() + 1);
-  writer.write_sized_bytes(block);
-  fold_older_bytes(older, request.world.get_tick(), std::span(output).last(block.size()));
+  return {older.size() + 1, older, block};
 }
 
 void extend_stream(const PayloadRequest& request, WriterScratch& scratch) {
@@ -62,26 +65,34 @@ void extend_stream(const PayloadRequest& request, WriterScratch& scratch) {
   stream.set_visible(view.visible);
 }
 
+Window write_standalone_chunk(const PayloadRequest& request, WriterScratch& scratch) {
+  request.view.stream->mark_standalone();
+  scratch.standalone_log.clear();
+  return {.block =
+              write_chunk(request, request.view.standalone_chunk, scratch.standalone_context,
+                          scratch.standalone_log, /*precedes_direct_section=*/true, scratch.chunk)};
+}
+
 void write_payload(const PayloadRequest& request, ByteSpan direct_section, WriterScratch& scratch,
                    Bytes& output) {
+  constexpr std::size_t kUsualHeaderBytes = kChecksumBits / 8 + 4;
   const ClientView& view = request.view;
   const ByteSpan viewer_section = view.viewer_section.select(request.lists.viewer_sections);
+  const std::size_t section_size = viewer_section.size() + direct_section.size();
+  const auto [code, older, block] = view.is_standalone
+                                        ? write_standalone_chunk(request, scratch)
+                                        : select_window(request, kUsualHeaderBytes + section_size);
+  std::array<std::byte, sizeof view.checksum + 2 * kMaxVarintBytes> header;
+  std::memcpy(header.data(), &view.checksum, sizeof view.checksum);
+  const ByteSpan header_bytes(
+      header.data(), store_varint(block.size(), store_varint(code, &header[sizeof view.checksum])));
   request.options.offset = output.size();
-  ByteWriter writer(output);
-  writer.write_fixed(view.checksum);
-  if (view.is_standalone) {
-    view.stream->mark_standalone();
-    writer.write_varint(0);
-    scratch.standalone_log.clear();
-    writer.write_sized_bytes(write_chunk(request, view.standalone_chunk, scratch.standalone_context,
-                                         scratch.standalone_log, true, scratch.chunk));
-  } else {
-    constexpr std::size_t kUsualHeaderBytes = kChecksumBits / 8 + 4;
-    write_window(request, kUsualHeaderBytes + viewer_section.size() + direct_section.size(),
-                 output);
+#pragma GCC unroll 4
+  for (const ByteSpan part : {header_bytes, block, viewer_section, direct_section}) {
+    output.insert(output.end(), part.data(), part.data() + part.size());
   }
-  writer.write_bytes(viewer_section);
-  writer.write_bytes(direct_section);
+  fold_older_bytes(older, request.world.get_tick(),
+                   std::span(output).last(block.size() + section_size).first(block.size()));
   request.options.size = output.size() - request.options.offset;
   // These arrive while the next direct section is written.
   prefetch_bytes(output.data() + output.size(),
@@ -105,8 +116,13 @@ void write_payloads(std::span<const PayloadRequest> requests, WriterScratch& scr
     extend_stream(request, scratch);
     request.options.offset = request.options.size = 0;
   }
-  const auto handle_section = [&](const PayloadRequest& request, ByteSpan section) {
-    write_payload(request, section, scratch, output);
+  const auto handle_section = [&](std::span<const PayloadRequest> group, ByteSpan section) {
+    for (std::size_t index = 0; index < group.size(); ++index) {
+      if (index + 1 < group.size()) {
+        group[index + 1].view.stream->prefetch_window();
+      }
+      write_payload(group[index], section, scratch, output);
+    }
   };
   write_direct_sections(requests, scratch.direct_sections, std::cref(handle_section));
 }

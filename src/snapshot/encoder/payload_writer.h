@@ -8,7 +8,7 @@ namespace tickwire {
 
 // Memory that writing reuses.
 struct WriterScratch {
-  UninitializedBuffer<std::byte> chunk;
+  ChunkBuffers chunk;
   DirectBuffers direct_sections;
   ChunkContext standalone_context;
   MembershipLog standalone_log;

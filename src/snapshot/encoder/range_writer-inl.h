@@ -32,17 +32,15 @@ class RangeWriter {
     narrow_range(scale_range(interval.low), range);
   }
 
-  // `record` is an entry of RecordSet::intervals.
-  HWY_INLINE void write_record(const Interval& record, const Piece* pieces) {
-    const Interval* last = &record;
-    if (record.width == 0) [[unlikely]] {
-      const Piece* piece = pieces + record.low;
-      for (; piece->next != 0; piece = pieces + piece->next) {
-        write_interval(piece->interval);
-      }
-      last = &piece->interval;
+  // `record` is an entry of RecordSet::intervals. `pieces` is rarely read, so it needs no register.
+  HWY_INLINE void write_record(const Interval& record, const Piece* const& pieces) {
+    if (record.width != 0) [[likely]] {
+      write_interval(record);
+      return;
     }
-    write_interval(*last);
+    for (std::size_t next = record.low; next != 0; next = pieces[next].next) {
+      write_interval(pieces[next].interval);
+    }
   }
 
   // Writes the symbol that has `[first, first + count)` of `2^bit_count` units, up to 2^48.

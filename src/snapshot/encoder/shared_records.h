@@ -32,12 +32,9 @@ class SharedRecords {
   void encode_updates(std::size_t age);
   [[nodiscard]] std::size_t get_max_age() const { return max_age_; }
 
-  // True if the object `index`, which `chunk` adds, has a spawn record for it.
-  [[nodiscard]] bool is_anchored(const ChunkPlan& chunk, std::size_t index) const {
-    // An added object is not kept. A branch would be unpredictable.
-    const std::size_t selector = 0 - std::size_t{window_->get_spawn_ages()[index] < chunk.age};
-    return test_bit(chunk.kept, index ^ ((index ^ anchor_indices_[index]) & selector));
-  }
+  // By object index, for those that a chunk adds as new. Such an object has a spawn record for the
+  // chunk if that keeps its anchor.
+  [[nodiscard]] const std::uint16_t* get_anchor_indices() const { return anchor_indices_.data(); }
   [[nodiscard]] const RecordSet& get_set(RecordClass record_class, std::size_t age = 0) const {
     return sets_[locate_set(record_class, age)];
   }

@@ -108,24 +108,23 @@ ViewPlanner::ViewPlanner(const TickHistory& history, const ColumnDivision& divis
 
 void ViewPlanner::select_objects(std::span<ClientView> views, RadiusSelector& selector) {
   const World& world = history_.get_newest_world();
-  for (const ClientView& view : views) {
-    prefetch_object(streams_[view.viewer]);
-  }
   const bool uses_selector = selector.prepare(world, history_.get_rule(), views.size());
   std::size_t record_age = 0;
   for (ClientView& view : views) {
+    prefetch_object(streams_[view.viewer]);
     if (uses_selector) {
       selector.select_view_objects(view.viewer, view.visible);
     } else {
       select_view_objects(world, history_.get_rule(), view.viewer, selection_);
       std::ranges::copy(selection_.get_words(), view.visible.begin());
     }
-    std::optional<ViewerStream>& stream = streams_[view.viewer];
-    view.stream = stream ? &*stream : &stream.emplace();
-    view.stream->prefetch_for_plan();
     if (record_age < views.back().age) {
       history_.get_log().prefetch_masks(record_age++);
     }
+  }
+  for (ClientView& view : views) {
+    std::optional<ViewerStream>& stream = streams_[view.viewer];
+    view.stream = stream ? &*stream : &stream.emplace();
   }
 }
 

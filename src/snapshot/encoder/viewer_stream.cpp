@@ -80,7 +80,10 @@ void ViewerStream::append_chunk(Tick tick, ByteSpan chunk) {
                             log.departures.get_end_position()});
 }
 
-void ViewerStream::prefetch_window() const { prefetch_elements(bytes_.get_values()); }
+void ViewerStream::prefetch_window() const {
+  prefetch_elements(get_boundaries());
+  prefetch_elements(bytes_.get_values());
+}
 
 void ViewerStream::prefetch_for_write() const {
   const ByteSpan bytes = bytes_.get_values();

@@ -102,7 +102,8 @@ struct ChunkModel {
   void sample_repeats(const CodecPlan& plan, ConstMaskSpan kept, ConstMaskSpan new_updated);
 };
 
-// That some object has no record in the direct section, which has no state to learn this from.
+// That some kept object has no record in the direct section, and the same for the recent additions.
+// The section has no state to learn this from.
 inline constexpr std::uint32_t kDirectSubsetProbability = make_probability(4);
 
 // The width of the age of a spawn within a chunk that spans `chunk_age` ticks.

@@ -53,7 +53,7 @@ class SlidingBuffer {
       std::ranges::copy(values, grown.get());
       values_ = std::move(grown);
     } else {
-      std::copy_n(values.data(), values.size(), values_.get());
+      std::copy(values.begin(), values.end(), values_.get());
     }
     origin_ += begin_;
     end_ -= std::exchange(begin_, 0);
