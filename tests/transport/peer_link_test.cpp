@@ -125,6 +125,16 @@ TEST_F(PeerLinkTest, AnotherClustersDatagramIsRefused) {
   EXPECT_EQ(receiver.link.get_stats().forged_datagram_count, 1);
 }
 
+TEST_F(PeerLinkTest, PeersWithASingleMessageDoNotAccumulate) {
+  constexpr int kPeersPerSecond = 10;
+  for (int index = 0; index < 60 * kPeersPerSecond; ++index) {
+    const TimePoint now(index * 1000ms / kPeersPerSecond);
+    std::ignore = sender.send({WorkerId{100} + index, receiver.peer.address}, message, now);
+    sender.link.expire_peers(now);
+    ASSERT_LE(sender.link.count_active_peers(), 3 * kPeersPerSecond);
+  }
+}
+
 TEST_F(PeerLinkTest, ExpiryAllowsNeitherAReplayNorARepeatedNonce) {
   std::vector<test::RecordedDatagram> earlier;
   std::set<std::uint64_t> nonces;

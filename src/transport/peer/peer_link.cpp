@@ -14,16 +14,20 @@
 namespace tickwire {
 namespace {
 
-constexpr Duration kPeerIdleTimeout = 60s;
-constexpr Duration kExpiryInterval = 5s;
+// A peer takes 3 kB. Most get a single call, and in an outage of the store every node gets one.
+constexpr Duration kPeerIdleTimeout = 2s;
+constexpr Duration kGonePeerIdleTimeout = 60s;
+constexpr Duration kExpiryInterval = 1s;
 constexpr Duration kGoneReplyInterval = 10ms;
 constexpr std::size_t kMaxRetiredPeerCount = 65536;
+// A checkpoint is rare, so not all of its buffers are kept.
+constexpr std::size_t kMaxFreeBodyCount = 512;
 constexpr std::size_t kMaxReassembledMessageCount = 16;
 constexpr std::size_t kMaxReassembledBytes = 4 * kMaxPeerMessageBytes;
 
 struct PendingDatagram {
   PeerDatagramKind kind = PeerDatagramKind::kMessages;
-  Bytes body;
+  Bytes body{};
 };
 
 struct KeyedCipher {
@@ -37,9 +41,7 @@ struct PeerState {
 
   std::optional<KeyedCipher> send_cipher;
   std::uint64_t next_sequence = 0;
-  // The first `pending_count` are queued; the others keep their buffers for reuse.
   std::vector<PendingDatagram> pending;
-  std::size_t pending_count = 0;
   TimePoint next_gone_reply_time = TimePoint::min();
 
   std::optional<KeyedCipher> receive_cipher;
@@ -79,13 +81,13 @@ class PeerLink::Implementation {
 
   void flush(DatagramSink& sink) {
     for (PeerState* state : peers_with_output_) {
-      for (const PendingDatagram& datagram :
-           std::span(state->pending).first(state->pending_count)) {
+      for (PendingDatagram& datagram : state->pending) {
         seal_datagram(*state, datagram, sink);
+        if (free_bodies_.size() < kMaxFreeBodyCount) {
+          free_bodies_.push_back(std::move(datagram.body));
+        }
       }
-      state->pending_count = 0;
-      // A checkpoint is rare, so its buffers are not kept.
-      state->pending.resize(std::min<std::size_t>(state->pending.size(), 16));
+      state->pending.clear();
     }
     peers_with_output_.clear();
   }
@@ -118,8 +120,8 @@ class PeerLink::Implementation {
     next_expiry_time_ = now + kExpiryInterval;
     std::erase_if(peers_, [&](const auto& entry) {
       const PeerState& state = entry.second;
-      const bool is_idle =
-          now - state.last_use_time >= kPeerIdleTimeout && state.pending_count == 0;
+      const Duration timeout = state.successor_host_hash ? kGonePeerIdleTimeout : kPeerIdleTimeout;
+      const bool is_idle = now - state.last_use_time >= timeout && state.pending.empty();
       if (is_idle) {
         retire_peer(state);
       }
@@ -175,21 +177,23 @@ class PeerLink::Implementation {
   }
 
   Bytes& queue_datagram(PeerState& state, PeerDatagramKind kind) {
-    if (state.pending_count == 0) {
+    if (state.pending.empty()) {
       peers_with_output_.push_back(&state);
     }
-    if (state.pending_count == state.pending.size()) {
-      state.pending.emplace_back().body.reserve(kMaxPeerBodyBytes);
+    Bytes& body = state.pending.emplace_back(PendingDatagram{kind}).body;
+    if (free_bodies_.empty()) {
+      body.reserve(kMaxPeerBodyBytes);
+    } else {
+      body = std::move(free_bodies_.back());
+      free_bodies_.pop_back();
+      body.clear();
     }
-    PendingDatagram& datagram = state.pending[state.pending_count++];
-    datagram.kind = kind;
-    datagram.body.clear();
-    return datagram.body;
+    return body;
   }
 
   Bytes& find_space_for_message(PeerState& state, std::size_t size) {
-    if (state.pending_count > 0) {
-      PendingDatagram& last = state.pending[state.pending_count - 1];
+    if (!state.pending.empty()) {
+      PendingDatagram& last = state.pending.back();
       if (last.kind == PeerDatagramKind::kMessages &&
           last.body.size() + size <= kMaxPeerBodyBytes) {
         return last.body;
@@ -363,6 +367,7 @@ class PeerLink::Implementation {
   std::shared_ptr<const Keyring> keyring_;
   std::unordered_map<WorkerId, PeerState> peers_;
   std::vector<PeerState*> peers_with_output_;
+  std::vector<Bytes> free_bodies_;  // Shared, because few of many peers have output at a time.
   std::map<WorkerId, std::uint64_t> retired_sequences_;
   std::deque<WorkerId> retirement_order_;
   std::uint64_t sealed_datagram_count_ = 0;

@@ -66,7 +66,8 @@ class PeerLink {
   // place. Two live processes never share all three, so `worker` has stopped.
   [[nodiscard]] bool is_proven_gone(const WorkerEndpoint& worker) const;
 
-  // Drops the state of the peers that have been idle for a minute. Cheap; call it often.
+  // Drops the state of the peers that have been idle for 2 s, or for a minute if they are gone.
+  // Cheap; call it often.
   void expire_peers(TimePoint now);
   void set_keyring(std::shared_ptr<const Keyring> keyring);
   [[nodiscard]] const PeerLinkStats& get_stats() const;
