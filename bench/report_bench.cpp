@@ -97,6 +97,7 @@ class Benchmark {
   struct Entry {
     TimePoint report_time;
     TimePoint change_time = kNever;  // Of the oldest change that no receipt has confirmed.
+    std::size_t skip_count = 0;
   };
   struct Node {
     std::map<std::size_t, Entry> entries;  // By match index.
@@ -141,7 +142,7 @@ class Benchmark {
     ++matches_[match_index].revision;
     for (const std::size_t voter : matches_[match_index].voters) {
       Entry& entry = nodes_[voter].entries.at(match_index);
-      entry = {now, std::min(entry.change_time, now)};
+      entry = {now, std::min(entry.change_time, now), entry.skip_count};
       ++nodes_[voter].change_count;
       nodes_[voter].has_changed.notify_one();
     }
@@ -187,6 +188,11 @@ class Benchmark {
             [&, count = node.change_count] { return node.change_count != count; });
         continue;
       }
+      const auto get_skip_count = [&](const auto& revision) {
+        return node.entries.at(revision.first).skip_count;
+      };
+      request.waiting_index =
+          std::ranges::max_element(revisions, {}, get_skip_count) - revisions.begin();
       lock.unlock();
       const auto receipts = send_reports(
           connector, request, is_slow ? options_.slow_round_trip_ms : options_.round_trip_ms);
@@ -201,10 +207,10 @@ class Benchmark {
       for (std::size_t position = 0; receipts.is_ok() && position < revisions.size(); ++position) {
         const auto [index, revision] = revisions[position];
         Entry& entry = node.entries.at(index);
-        if (revision != matches_[index].revision) {
+        entry.skip_count = (*receipts)[position].is_skipped ? entry.skip_count + 1 : 0;
+        if (entry.skip_count > 0 || revision != matches_[index].revision) {
           continue;
         }
-        // SKIP
         if (entry.change_time != kNever) {
           record_latency("change", entry.change_time);
         }

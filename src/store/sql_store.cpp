@@ -7,8 +7,10 @@
 #include "match/event_log.h"
 #include "store/completion_feed.h"
 #include "store/id_transfer.h"
+#include "store/locked_match.h"
 #include "store/match_pruning.h"
 #include "store/match_search.h"
+#include "store/report_batch.h"
 #include "store/store_recovery.h"
 
 namespace tickwire {
@@ -138,7 +140,7 @@ class RequestHandler {
     for (const MatchReport& report : reports) {
       TICKWIRE_RETURN_IF_ERROR(validate_report(report));
     }
-    std::vector<MatchReceipt> receipts = apply_reports(transaction_, cluster_, reports);
+    std::vector<MatchReceipt> receipts = apply_reports(transaction_, cluster_, request);
     for (std::size_t index = 0; index < reports.size() && !cluster_.is_recovering; ++index) {
       if (reports[index].had_row && receipts[index].is_new_row) {
         start_automatic_recovery(transaction_, cluster_);

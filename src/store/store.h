@@ -159,6 +159,7 @@ struct MatchReceipt {
   bool has_row = false;
   bool is_new_row = false;
   bool owns_id = true;
+  bool is_skipped = false;  // Nothing was stored, and only `recovery_time` is valid.
 };
 
 // Creates missing rows, and returns one receipt for each report. It stores a copy that needs no
@@ -166,6 +167,10 @@ struct MatchReceipt {
 struct StoreReportMatches {
   using Response = std::vector<MatchReceipt>;
   std::vector<MatchReport> reports;
+  // If set, only this report waits for another transaction that has locked its match, and the
+  // others are then skipped. Such a request holds no lock while it waits, so no chain of waits can
+  // form.
+  std::optional<std::size_t> waiting_index{};
 };
 
 struct UploadPage {

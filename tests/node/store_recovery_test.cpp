@@ -209,6 +209,25 @@ TEST_F(StoreRecoveryTest, DeletedRowFreesNeitherARunningNorAFinishedMatchsId) {
   }
 }
 
+TEST_F(StoreRecoveryTest, SkippedReportsAreRepeatedBeforeTheModeEnds) {
+  start_nodes(3);
+  cluster->get_store().set_interceptor([](int /*node_index*/, const StoreRequest& /*request*/) {
+    return StoreRequestFault{.finds_locked_matches = true};
+  });
+  constexpr int kMatchCount = 20;
+  for (int index = 0; index < kMatchCount; ++index) {
+    create_match(std::to_string(index));
+    call<AppliedTick>(EndMatchRequest{std::to_string(index)});
+  }
+  cluster->run_for(10s);
+  get_store_data().restore_backup(backup);
+  ASSERT_TRUE(cluster->run_until([&] { return read_state().is_recovering; }, 5s));
+  ASSERT_TRUE(cluster->run_until([&] { return !read_state().is_recovering; }, 15s));
+  for (int index = 0; index < kMatchCount; ++index) {
+    EXPECT_TRUE(has_complete_result(std::to_string(index))) << index;
+  }
+}
+
 TEST_F(StoreRecoveryTest, RestoredRowOfAPrunedMatchDoesNotHideTheLaterMatch) {
   start_nodes(4);
   backup = create_backup_with_old_row();

@@ -80,6 +80,33 @@ class PostgresTest : public StoreTest {
   std::unique_ptr<StoreClient> client;
 };
 
+TEST_F(PostgresTest, BatchWaitsOnlyForTheLockOfItsWaitingReport) {
+  start_store();
+  StoreReportMatches batch{{{"a", 1, running}, {"b", 1, running}, {"c", 1, running}}};
+  call(batch);
+  StoreConnector connector(options);
+  SqlConnection& holder = **connector.connect();
+  ASSERT_TRUE(holder.execute("SELECT pg_advisory_lock(hashtextextended('b', 0))", {}).is_ok());
+  for (MatchReport& report : batch.reports) {
+    report.revision = 2;
+  }
+  batch.waiting_index = 2;
+  const auto receipts = get_typed_response<StoreReportMatches>(client->execute(batch));
+  ASSERT_TRUE(receipts.is_ok());
+  EXPECT_EQ(query_first_member("SELECT string_agg(revision::TEXT, '' ORDER BY match_id) "
+                               "FROM tickwire_matches"),
+            "212");
+  for (std::size_t index = 0; index < receipts->size(); ++index) {
+    EXPECT_EQ((*receipts)[index].is_skipped, index == 1);
+  }
+
+  batch.waiting_index = 1;
+  EXPECT_THAT(get_error(options, batch), HasSubstr("lock timeout"));
+  ASSERT_TRUE(holder.execute("SELECT pg_advisory_unlock_all()", {}).is_ok());
+  EXPECT_FALSE(call(batch).at(1).is_skipped);
+  EXPECT_EQ(get_match("b").revision, 2U);
+}
+
 TEST_F(PostgresTest, DeletionOfAMatchStartsRecoveryModeAgain) {
   start_store();
   // As in a store that was initialized without the triggers.

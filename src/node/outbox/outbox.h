@@ -57,6 +57,7 @@ class Outbox {
     std::optional<WallTime> first_report_time;
     // Lowered by a failed report, so that the batches close in on a row that fails them.
     std::size_t max_batch_size = kMaxReportsPerRequest;
+    std::size_t skip_count = 0;  // Of its last reports in a row. See MatchReceipt::is_skipped.
     bool needs_content = false;  // The next report must describe the files.
     bool has_outcome_file = false;
     bool is_reported = false;

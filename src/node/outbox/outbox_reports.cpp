@@ -80,6 +80,9 @@ void Outbox::send_batch() {
     schedule_batch();
     return;
   }
+  // This wait paces the repeats of skipped reports, and keeps a match from being skipped forever.
+  const auto get_skip_count = [](const auto& version) { return version.first->skip_count; };
+  request.waiting_index = std::ranges::max_element(versions, {}, get_skip_count) - versions.begin();
   context_.store.submit(
       std::move(request), [this, versions](const Result<std::vector<MatchReceipt>>& receipts) {
         const bool is_unavailable = receipts.get_status().get_code() == StatusCode::kUnavailable;
@@ -95,7 +98,9 @@ void Outbox::send_batch() {
           } else if (is_first_failure) {
             entry->max_batch_size = (versions.size() + 1) / 2;
           }
-          receipts.is_ok() && entry->version == version
+          const bool is_skipped = receipts.is_ok() && (*receipts)[index].is_skipped;
+          entry->skip_count = is_skipped ? entry->skip_count + 1 : 0;
+          receipts.is_ok() && !is_skipped && entry->version == version
               ? handle_receipt(*entry, (*receipts)[index])
               : finish_step(*entry, versions.size() == 1 ? retry_delay : 0s);
         }

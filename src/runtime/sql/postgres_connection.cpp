@@ -354,7 +354,8 @@ Result<SqlResult> PostgresConnection::convert_result(CommandKind kind, PGresult*
   const bool may_be_deposed = state == "25006" ||  // read_only_sql_transaction
                               state == "55P03";    // lock_not_available
   if (state.empty() || may_be_deposed) {
-    return fail(PQerrorMessage(connection_));
+    // In a pipeline, libpq has already cleared the connection's message of a statement's error.
+    return fail(message.empty() ? PQerrorMessage(connection_) : message);
   }
   if (state == "26000" || state == "42P05") {  // An unknown or a duplicate prepared statement.
     return fail(message + "; a connection pooler must support protocol-level prepared statements");

@@ -146,7 +146,7 @@ void SimulatedStore::receive_attempt(const AttemptPointer& attempt) {
 }
 
 void SimulatedStore::execute_attempt(const AttemptPointer& attempt) {
-  Result<StoreResponse> response = data_.execute(attempt->request, *attempt->store_id);
+  Result<StoreResponse> response = execute_request(*attempt);
   attempt->extra_round_trip_time =
       round_trip_time_ * static_cast<std::int64_t>(data_.get_round_trip_count() - 1);
   // A leader that has failed since it received the request leaves it committed and unconfirmed.
@@ -155,6 +155,20 @@ void SimulatedStore::execute_attempt(const AttemptPointer& attempt) {
   } else if (get_leader_state() == StoreMemberState::kRunning && has_majority()) {
     answer_attempt(attempt, std::move(response));
   }
+}
+
+Result<StoreResponse> SimulatedStore::execute_request(const Attempt& attempt) {
+  const auto* const batch = std::get_if<StoreReportMatches>(&attempt.request);
+  if (!attempt.fault.finds_locked_matches || batch == nullptr || !batch->waiting_index) {
+    return data_.execute(attempt.request, *attempt.store_id);
+  }
+  const auto receipt = get_typed_response<StoreReportMatches>(data_.execute(
+      StoreReportMatches{{batch->reports.at(*batch->waiting_index)}}, *attempt.store_id));
+  TICKWIRE_RETURN_IF_ERROR(receipt);
+  std::vector<MatchReceipt> receipts(
+      batch->reports.size(), {.recovery_time = receipt->front().recovery_time, .is_skipped = true});
+  receipts[*batch->waiting_index] = receipt->front();
+  return {std::move(receipts)};
 }
 
 void SimulatedStore::answer_attempt(const AttemptPointer& attempt, Result<StoreResponse> response) {

@@ -21,6 +21,7 @@ struct StoreRequestFault {
   Duration response_delay{};
   bool drops_request = false;
   bool drops_response = false;
+  bool finds_locked_matches = false;  // Each report that does not wait for its lock is skipped.
 };
 
 class SimulatedStore {
@@ -75,6 +76,7 @@ class SimulatedStore {
   void finish_attempt(Attempt& attempt, Result<StoreResponse> response);
   void receive_attempt(const AttemptPointer& attempt);
   void execute_attempt(const AttemptPointer& attempt);
+  Result<StoreResponse> execute_request(const Attempt& attempt);
   void answer_attempt(const AttemptPointer& attempt, Result<StoreResponse> response);
   [[nodiscard]] StoreMemberState get_leader_state() const;
   [[nodiscard]] bool has_majority() const;
