@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/error.h"
 #include "scenario/simulation/machine_clock.h"
 #include "scenario/simulation/random_duration.h"
 
