@@ -133,6 +133,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Twelve matches per core: the fifth round](tick-cost-density.md)
 - [Huge pages for the heap](huge-pages.md)
 - [The round trip to a game's process](game-round-trip.md)
+- [The tick outside the encoder and the sessions](tick-outside-encoder.md)
 - [Matches per core, and light bots](density.md)
 - [AF_XDP for the players' datagrams](af-xdp.md)
 - [Keeping DNS and TLS out of a failover](etcd-connections.md)

@@ -15,7 +15,8 @@ poll is as slow on a standby.
 **A wrong attempt** added a constant of 30 us. The arena's own code takes 44 to 53 us with 64 players, but 29 to 40 us with 8, so a match that fills
 slowly changed to input frames and never changed back. Those cost it [about 3% more](../game-round-trip.md#which-frames-for-the-arena).
 
-**What it costs.** A small deterministic game now runs on three replicas. With 8 players and 90 moving objects, the game processes took 69 and 94 us
-per match tick instead of 63 and 62. The totals, 805 and 853 us against 834 and 800, are within the noise (real, two runs, with the constant of 30 us).
+**What it costs.** A small deterministic game now runs on three replicas. With 8 players and 90 moving objects, which is near the limit, the game
+processes took 57 and 65 us per match tick instead of 57 and 56 (real, two runs).
 
-**Tests.** `FailoverOfASmallDeterministicGameWaitsForNoRestore` and `RoundTripToTheGameDoesNotKeepASmallGameOnStateFrames`.
+**Tests.** The tester's case now fails over in 49 and 93 ms. The regression tests are
+`FailoverOfASmallDeterministicGameWaitsForNoRestore` and `RoundTripToTheGameDoesNotKeepASmallGameOnStateFrames`.
