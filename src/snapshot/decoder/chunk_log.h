@@ -24,7 +24,11 @@ struct ChunkLog {
   void restart_at(Tick tick);
   // Returns the boundaries from `tick` on, or none if it is not one.
   [[nodiscard]] std::span<const Boundary> find_boundaries(Tick tick) const {
-    return {std::ranges::find(boundaries, tick, &Boundary::tick), boundaries.end()};
+    // Most of the log is older than the baseline, and not in the processor's cache.
+    const auto found =
+        std::find_if(boundaries.rbegin(), boundaries.rend(),
+                     [&](const Boundary& boundary) { return boundary.tick == tick; });
+    return {found == boundaries.rend() ? boundaries.end() : found.base() - 1, boundaries.end()};
   }
   // Returns the bytes of the tables in the chunks that end in the last `size` bytes.
   [[nodiscard]] std::size_t count_table_bytes(std::size_t size) const;

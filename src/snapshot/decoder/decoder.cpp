@@ -60,33 +60,30 @@ struct SnapshotDecoder::State {
     return workspace->views;
   }
 
-  // Only a shared workspace stays in the cache.
-  [[nodiscard]] bool has_cold_workspace() const { return workspace.use_count() == 1; }
-
-  void list_unpacking_memory(const StoredView& stored, const World& view,
-                             PrefetchQueue& prefetches) const {
-    prefetches.add_elements(stored.packed);
-    if (has_cold_workspace()) {
-      workspace->packer.list_columns(view, prefetches);
-    }
-  }
-
-  const World& load_view(Tick tick, bool may_grow) {
+  const World& load_view(Tick tick) {
     ViewCache& cache = select_cache();
     if (const World* const view = cache.find_view(tick)) {
       return *view;
     }
     const StoredView* const stored = views.find_view(tick);
     check(stored != nullptr, "no view is retained for the tick");
-    World& view = cache.acquire_world(tick, may_grow);
-    PrefetchQueue prefetches;
-    list_unpacking_memory(*stored, view, prefetches);
-    prefetches.issue_all();
+    World& view = cache.acquire_world(tick);
     workspace->packer.unpack_view(stored->packed, view);
     view.set_viewer(viewer, stored->viewer);
     WorldAccess::set_tick(view, tick);
     cache.publish_world();
     return view;
+  }
+
+  // Returns a world with the tick of `baseline`, and the columns that are deltas against it.
+  const World* load_baseline(std::optional<Tick> baseline, const RecordFormats& formats) const {
+    if (!baseline) {
+      return nullptr;
+    }
+    workspace->packer.unpack_baseline(views.find_view(*baseline)->packed, formats,
+                                      workspace->baseline);
+    WorldAccess::set_tick(workspace->baseline, *baseline);
+    return &workspace->baseline;
   }
 
   // Makes a log that has `baseline` the last one. Returns false if there is none.
@@ -174,12 +171,10 @@ struct SnapshotDecoder::State {
     ChunkLog& log = parts->is_standalone ? workspace->standalone_log : logs.back();
     ViewCache& cache = select_cache();
     cache.start_snapshot();
-    const World* const baseline_view =
-        baseline ? &load_view(*baseline, /*may_grow=*/false) : nullptr;
-    World& view = cache.acquire_world(tick, /*may_grow=*/false);
+    World& view = cache.acquire_world(tick);
     if (baseline) {
       workspace->packer.unpack_view(views.find_view(log.boundaries.back().tick)->packed, view);
-      view.set_viewer(viewer, baseline_view->get_viewer(viewer));
+      view.set_viewer(viewer, views.find_view(*baseline)->viewer);
     } else {
       clear_view(view);
     }
@@ -193,7 +188,8 @@ struct SnapshotDecoder::State {
         workspace->plan,      view, log, workspace->notes, workspace->scratch,
         parts->is_standalone, usage};
     if (!apply_chunks(*parts, target) || log.boundaries.back().tick != tick ||
-        !apply_delta_sections(parts->delta_sections, viewer, baseline_view, target)) {
+        !apply_delta_sections(parts->delta_sections, viewer, load_baseline(baseline, log.formats),
+                              target)) {
       return make_malformed_error(tick);
     }
     if (compute_view_checksum(workspace->plan, view, viewer) != parts->checksum) {
@@ -357,7 +353,7 @@ const World& SnapshotDecoder::get_view(Tick tick) const {
     WorldAccess::set_tick(*state_->frozen_view, tick);
     return *state_->frozen_view;
   }
-  return state_->load_view(tick, /*may_grow=*/true);
+  return state_->load_view(tick);
 }
 
 const World* SnapshotDecoder::get_newest_view() const {

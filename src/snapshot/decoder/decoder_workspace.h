@@ -19,6 +19,7 @@ struct DecoderWorkspace {
   const CodecPlan& plan = *shared_plan;
   ViewPacker packer{plan};
   ViewCache views{plan.layout};
+  World baseline{plan.layout};  // See ViewPacker::unpack_baseline.
   LifetimeChanges notes{*plan.layout};
   ChunkScratch scratch{*plan.layout};
   ChunkLog standalone_log{plan};  // For a chunk that is not part of the stream.

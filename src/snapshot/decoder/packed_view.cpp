@@ -8,6 +8,7 @@
 
 #include "common/bit_stream.h"
 #include "common/byte_stream.h"
+#include "common/prefetch.h"
 #include "world/bit_set.h"
 #include "world/world_access.h"
 
@@ -243,14 +244,13 @@ HWY_NOINLINE bool pack_word(ConstMaskSpan alive, const Location& location, std::
   return hn::AllTrue(tag, live_excess == hn::Zero(tag));
 }
 
-// Returns the end of the words, and may read one vector beyond it.
+// May read one vector beyond the words.
 template <class Location>
-HWY_NOINLINE const std::int32_t* unpack_word(ConstMaskSpan alive, const Location& location,
-                                             const std::int32_t* input) {
+HWY_NOINLINE void unpack_word(ConstMaskSpan alive, const Location& location,
+                              const std::int32_t* input) {
   const WordColumns columns(location);
   const std::size_t rank_mask = columns.get_rank_mask();
-  const std::size_t count = for_each_vector(alive, [&](std::size_t slot, std::uint64_t bits,
-                                                       std::size_t rank) HWY_ATTR {
+  for_each_vector(alive, [&](std::size_t slot, std::uint64_t bits, std::size_t rank) HWY_ATTR {
     const UnsignedVector word = expand_lanes(load_words(input + (rank & rank_mask)), bits);
     const auto is_alive = to_lane_mask(UnsignedTag(), bits);
     columns.for_each([&](auto* values, const ColumnFormat& format) HWY_ATTR {
@@ -258,7 +258,6 @@ HWY_NOINLINE const std::int32_t* unpack_word(ConstMaskSpan alive, const Location
       store_narrowed(hn::IfThenElseZero(is_alive, offsets + broadcast(format.base)), values + slot);
     });
   });
-  return input + (count & rank_mask);
 }
 
 }  // namespace
@@ -285,12 +284,20 @@ std::int32_t* pack_type(const World& view, const TypeRange& range,
   return fits ? output : nullptr;
 }
 
+// Skips the words without a column of `is_selected`, which is parallel to `formats`.
 const std::int32_t* unpack_type(World& view, const TypeRange& range,
                                 std::span<const ColumnFormat> formats,
-                                const std::size_t* first_words, const std::int32_t* input) {
+                                const std::size_t* first_words, const bool* is_selected,
+                                const std::int32_t* input) {
   const ConstMaskSpan alive = get_blocks(view.get_alive_mask().get_words(), range);
+  const std::size_t object_count = count_bits(alive);
   for_each_word(view, range, formats, first_words, [&](const auto& location) HWY_ATTR {
-    input = unpack_word(alive, location, input);
+    const std::span flags(is_selected + (location.formats - formats.data()),
+                          1U + location.formats->follower_count);
+    if (std::ranges::count(flags, true) != 0) {
+      unpack_word(alive, location, input);
+    }
+    input += object_count & WordColumns(location).get_rank_mask();
   });
   return input;
 }
@@ -343,11 +350,6 @@ ViewPacker::ViewPacker(const CodecPlan& plan) : plan_(plan) {
     for (const ColumnPlan& column : type.columns) {
       if (column.visibility != Visibility::kServer) {
         first_words_.push_back(column.first_word);
-        if (sent_word_ranges_.empty() ||
-            sent_word_ranges_.back().first + sent_word_ranges_.back().second != column.first_word) {
-          sent_word_ranges_.emplace_back(column.first_word, 0);
-        }
-        sent_word_ranges_.back().second += type.range.stride;
       }
     }
   }
@@ -389,40 +391,44 @@ void ViewPacker::pack_view(const World& view, const PackedView* previous, Packed
   std::ranges::copy(std::as_bytes(std::span(formats_)), header);
 }
 
-void ViewPacker::list_columns(const World& view, PrefetchQueue& prefetches) const {
-  prefetches.add_elements(WorldAccess::get_generations(view));
-  for (const auto& [first_word, word_count] : sent_word_ranges_) {
-    prefetches.add_elements(view.get_words().subspan(first_word, word_count));
-  }
-}
-
-ByteSpan ViewPacker::get_alive_mask(const PackedView& packed) const {
-  return std::as_bytes(std::span(packed)).first(plan_.block_count * sizeof(std::uint64_t));
-}
-
-ByteSpan ViewPacker::get_formats(const PackedView& packed) const {
-  return std::as_bytes(std::span(packed))
-      .subspan(plan_.block_count * sizeof(std::uint64_t), std::span(formats_).size_bytes());
-}
-
 void ViewPacker::load_formats(const PackedView& packed) {
   last_size_ = packed.size();
-  const ByteSpan formats = get_formats(packed);
-  std::copy_n(formats.data(), formats.size(), std::as_writable_bytes(std::span(formats_)).data());
+  const std::span formats = std::as_writable_bytes(std::span(formats_));
+  std::copy_n(std::as_bytes(std::span(packed)).data() + plan_.block_count * sizeof(std::uint64_t),
+              formats.size(), formats.data());
 }
 
 void ViewPacker::unpack_view(const PackedView& packed, World& view) {
+  prefetch_elements(packed);
+  unpack_columns(packed, nullptr, view);
+}
+
+void ViewPacker::unpack_baseline(const PackedView& packed, const RecordFormats& record_formats,
+                                 World& view) {
+  unpack_columns(packed, &record_formats, view);
+}
+
+void ViewPacker::unpack_columns(const PackedView& packed, const RecordFormats* record_formats,
+                                World& view) {
   load_formats(packed);
-  const MaskSpan alive = WorldAccess::get_alive_mask(view).get_words();
-  std::copy_n(get_alive_mask(packed).data(), alive.size_bytes(),
-              std::as_writable_bytes(alive).data());
+  const std::span alive = std::as_writable_bytes(WorldAccess::get_alive_mask(view).get_words());
+  std::copy_n(std::as_bytes(std::span(packed)).data(), alive.size(), alive.data());
   const std::int32_t* input = packed.data() + header_size_;
   std::size_t first_column = 0;
   for (const TypePlan& type : plan_.types) {
-    const std::span formats = std::span(formats_).subspan(first_column, count_columns(type));
-    input = HWY_DYNAMIC_DISPATCH(unpack_type)(view, type.range, formats,
-                                              &first_words_[first_column], input);
-    first_column += formats.size();
+    std::array<bool, 1 + kMaxColumnsPerType> is_selected;
+    is_selected[0] = record_formats == nullptr;
+    std::size_t count = 1;
+    for (const ColumnPlan& column : type.columns) {
+      if (column.visibility != Visibility::kServer) {
+        is_selected[count++] = record_formats == nullptr || column.visibility != Visibility::kAll ||
+                               contains_column(record_formats->get_direct_columns(type), column);
+      }
+    }
+    input = HWY_DYNAMIC_DISPATCH(unpack_type)(
+        view, type.range, std::span(formats_).subspan(first_column, count),
+        &first_words_[first_column], is_selected.data(), input);
+    first_column += count;
   }
 }
 

@@ -3,8 +3,7 @@
 #pragma once
 
 #include "common/byte_stream.h"
-#include "snapshot/format/codec_plan.h"
-#include "snapshot/kernels/prefetch_queue.h"
+#include "snapshot/format/record_format.h"
 
 namespace tickwire {
 
@@ -30,20 +29,18 @@ class ViewPacker {
   void pack_view(const World& view, const PackedView* previous, PackedView& output);
   // Free slots become zero.
   void unpack_view(const PackedView& packed, World& view);
-  // Adds what `unpack_view` writes to `prefetches`.
-  void list_columns(const World& view, PrefetchQueue& prefetches) const;
-
-  [[nodiscard]] ByteSpan get_alive_mask(const PackedView& packed) const;
-  // The part of `previous` that `pack_view` reads.
-  [[nodiscard]] ByteSpan get_formats(const PackedView& packed) const;
+  // Unpacks at least the private columns, and those that are direct in `record_formats`. The other
+  // columns and the generations of `view` become unspecified.
+  void unpack_baseline(const PackedView& packed, const RecordFormats& record_formats, World& view);
 
  private:
   void load_formats(const PackedView& packed);
+  // Unpacks all columns if `record_formats` is null.
+  void unpack_columns(const PackedView& packed, const RecordFormats* record_formats, World& view);
 
   const CodecPlan& plan_;
   std::vector<std::size_t> first_words_;  // Parallel to `formats_`; 0 for generations.
   std::vector<ColumnFormat> formats_;
-  std::vector<std::pair<std::size_t, std::size_t>> sent_word_ranges_;  // First word and count.
   std::size_t pack_count_ = 0;
   std::size_t header_size_ = 0;  // In words.
   std::size_t last_size_ = 0;    // Of the view that `formats_` belong to.

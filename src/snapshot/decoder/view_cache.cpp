@@ -6,8 +6,8 @@
 namespace tickwire {
 namespace {
 
-// The view being decoded, the one before it, its baseline and one that is being drawn.
-constexpr std::size_t kMinEntryCount = 4;
+// The view being decoded, the one before it, and one that is being drawn.
+constexpr std::size_t kMinEntryCount = 3;
 constexpr std::size_t kMaxEntryCount = 10;
 constexpr std::size_t kMemoryBudgetBytes = std::size_t{1} << 20;
 
@@ -49,7 +49,7 @@ const World* ViewCache::find_view(Tick tick) {
 }
 
 // A request for an old view adds an entry, so that the cache grows to span the interpolation delay.
-World& ViewCache::acquire_world(Tick tick, bool may_grow) {
+World& ViewCache::acquire_world(Tick tick) {
   Entry* oldest = nullptr;
   bool is_newest = true;
   for (Entry& entry : entries_) {
@@ -59,8 +59,7 @@ World& ViewCache::acquire_world(Tick tick, bool may_grow) {
       oldest = &entry;
     }
   }
-  const bool is_full =
-      entries_.size() >= (is_newest || !may_grow ? kMinEntryCount : max_entry_count_);
+  const bool is_full = entries_.size() >= (is_newest ? kMinEntryCount : max_entry_count_);
   acquired_ = oldest != nullptr && (!oldest->tick || is_full)
                   ? oldest
                   : &entries_.emplace_back(Entry{std::make_unique<World>(layout_)});

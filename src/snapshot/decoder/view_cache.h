@@ -23,8 +23,8 @@ class ViewCache {
 
   [[nodiscard]] const World* find_view(Tick tick);
   // Returns a world to overwrite, for the view of `tick`. Its server-only columns and other viewers
-  // are zero. If `may_grow`, an old tick adds a world to the cache.
-  [[nodiscard]] World& acquire_world(Tick tick, bool may_grow);
+  // are zero. An old tick adds a world to the cache.
+  [[nodiscard]] World& acquire_world(Tick tick);
   // Lets `find_view` return the last result of `acquire_world`.
   void publish_world() { acquired_->tick = acquired_->world->get_tick(); }
 

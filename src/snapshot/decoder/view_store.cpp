@@ -57,7 +57,6 @@ void ViewStore::prefetch_index() const {
   prefetch_elements(ticks_);
   prefetch_elements(entries_);
   prefetch_elements(free_indices_);
-  prefetch_elements(views_);
 }
 
 const StoredView* ViewStore::find_view(Tick tick) const {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "tickwire/random.h"
 
@@ -133,17 +134,28 @@ class EquationSystem {
   std::size_t step_count_ = 0;
 };
 
-}  // namespace
-
-void fold_older_bytes(ByteSpan older, Tick tick, std::span<std::byte> block) {
-  for_each_run(older.size(), block.size(), tick,
+// As `fold_older_bytes`, for only the last bytes of a block of `block_size`.
+void fold_into_suffix(ByteSpan older, Tick tick, std::size_t block_size,
+                      std::span<std::byte> suffix) {
+  const std::size_t suffix_start = block_size - suffix.size();
+  for_each_run(older.size(), block_size, tick,
                [&](std::size_t older_offset, std::size_t block_offset, std::size_t size) {
-                 const std::byte* HWY_RESTRICT source = older.data() + older_offset;
-                 std::byte* HWY_RESTRICT target = block.data() + block_offset;
-                 for (std::size_t index = 0; index < size; ++index) {
+                 const std::size_t first = std::max(block_offset, suffix_start);
+                 if (first >= block_offset + size) {
+                   return;
+                 }
+                 const std::byte* HWY_RESTRICT source = &older[older_offset + first - block_offset];
+                 std::byte* HWY_RESTRICT target = &suffix[first - suffix_start];
+                 for (std::size_t index = 0; index < block_offset + size - first; ++index) {
                    target[index] ^= source[index];
                  }
                });
+}
+
+}  // namespace
+
+void fold_older_bytes(ByteSpan older, Tick tick, std::span<std::byte> block) {
+  fold_into_suffix(older, tick, block.size(), block);
 }
 
 bool WindowDecoder::decode_block(ByteSpan block, Tick tick, std::size_t start,
@@ -154,11 +166,10 @@ bool WindowDecoder::decode_block(ByteSpan block, Tick tick, std::size_t start,
     return false;
   }
   if (const std::size_t split = start + older_size; split <= known_size) {
-    stream.insert(stream.end(), block.begin(), block.end());
-    fold_older_bytes(std::span(stream).subspan(start, older_size), tick,
+    const ByteSpan suffix = block.subspan(known_size - split);
+    stream.insert(stream.end(), suffix.begin(), suffix.end());
+    fold_into_suffix(std::span(stream).subspan(start, older_size), tick, block.size(),
                      std::span(stream).subspan(known_size));
-    const auto repeated = stream.begin() + static_cast<std::ptrdiff_t>(known_size);
-    stream.erase(repeated, repeated + static_cast<std::ptrdiff_t>(known_size - split));
     return true;
   }
   if (blocks_.size() == kMaxPendingCount) {
@@ -185,25 +196,38 @@ bool WindowDecoder::solve_blocks(std::size_t end, Bytes& stream) const {
     return false;
   }
   EquationSystem system(unknown_count, lane_count);
+  // A block has each unknown in at most one row. The unknowns of a row are a linked list.
+  constexpr std::uint32_t kNoUnknown = UINT32_MAX;
+  std::vector<std::uint32_t> first_unknowns;
+  std::vector<std::uint32_t> next_unknowns(unknown_count);
+  Bytes sums;
+  Equation equation;
   for (const Block& block : blocks_) {
     if (block.get_end() > end) {
       continue;
     }
-    std::vector<Equation> equations(block.bytes.size());
+    first_unknowns.assign(block.bytes.size(), kNoUnknown);
+    sums = block.bytes;
     const auto add_run = [&](std::size_t window_offset, std::size_t row, std::size_t size) {
       for (std::size_t offset = block.start + window_offset; size > 0; --size, ++offset, ++row) {
         if (offset < known_size) {
-          equations[row].sum ^= stream[offset];
+          sums[row] ^= stream[offset];
         } else {
-          equations[row].unknowns.push_back(static_cast<std::uint32_t>(offset - known_size));
+          const auto unknown = static_cast<std::uint32_t>(offset - known_size);
+          next_unknowns[unknown] = std::exchange(first_unknowns[row], unknown);
         }
       }
     };
     add_run(block.older_size, 0, block.bytes.size());
     for_each_run(block.older_size, block.bytes.size(), block.tick, add_run);
-    for (std::size_t row = 0; row < equations.size(); ++row) {
-      equations[row].sum ^= block.bytes[row];
-      system.add_equation(equations[row]);
+    for (std::size_t row = 0; row < sums.size(); ++row) {
+      equation.sum = sums[row];
+      equation.unknowns.clear();
+      for (auto unknown = first_unknowns[row]; unknown != kNoUnknown;
+           unknown = next_unknowns[unknown]) {
+        equation.unknowns.push_back(unknown);
+      }
+      system.add_equation(equation);
     }
   }
   return system.append_solution(stream);
