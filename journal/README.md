@@ -131,6 +131,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Replacing a throttled primary](throttled-primary.md)
 - [The cost of a match tick after the new send policy](tick-cost-0.3.md)
 - [Twelve matches per core: the fifth round](tick-cost-density.md)
+- [The cost of sessions and sockets](session-cost.md)
 - [Huge pages for the heap](huge-pages.md)
 - [The round trip to a game's process](game-round-trip.md)
 - [The tick outside the encoder and the sessions](tick-outside-encoder.md)

@@ -44,6 +44,7 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
     }
     const auto player = static_cast<PlayerIndex>(index);
     // In place: a copy of the plan would load its fields with vectors, and wait for their stores.
+    static_assert(std::is_trivially_destructible_v<Entry>);
     const Entry& entry =
         *new (&batch.entries[player]) Entry{context_.seats.get_seat(player).next_input_sequence - 1,
                                             sessions[player]->plan_tick(history_, now)};
