@@ -83,6 +83,12 @@ HWY_EXPORT(add_residuals);
 HWY_EXPORT(unite_changes);
 HWY_EXPORT(clear_residuals);
 
+void unite_pairs(std::span<const std::uint64_t> pairs, MaskBuffer& mask) {
+  for (std::size_t index = 0; index < pairs.size(); index += 2) {
+    mask[pairs[index]] |= pairs[index + 1];
+  }
+}
+
 }  // namespace
 
 void ChangeWindow::reset_residuals(const WorldLayout& layout) {
@@ -109,9 +115,10 @@ void ChangeWindow::start_tick(const TickHistory& history) {
   grow_to(old_generations_, layout.index_count);
   grow_to(previous_spawn_ages_, layout.index_count);
   grow_to(replaced_, (kMaxBaselineAge + 1) * block_count_ + kMaskPadding);
-  for (std::size_t section = 0; section < changes_.size(); ++section) {
-    std::fill_n(changes_[section].begin(), get_mask_size(plan, section), 0);
+  for (const LogSection section : {kPublicChanges, kPrivateChanges, kOwnershipChanges}) {
+    std::fill_n(changes_[section].begin(), block_count_, 0);
   }
+  std::fill_n(changes_[kChangedColumns].begin(), plan.types.size(), 0);
   std::fill_n(scanned_private_changes_.begin(), block_count_, 0);
   std::fill_n(replaced_.begin(), block_count_, 0);
   spawn_ages_.assign(layout.index_count, UINT8_MAX);
@@ -152,8 +159,7 @@ void ChangeWindow::scan_ticks(std::size_t age) {
       }
       set_bit(replaced, index);
     }
-    std::ranges::transform(record[kPrivateChanges], scanned_private_changes_,
-                           scanned_private_changes_.begin(), std::bit_or());
+    unite_pairs(record[kPrivateChanges], scanned_private_changes_);
   }
 }
 
@@ -173,8 +179,11 @@ void ChangeWindow::add_record(const TickRecord& record) {
   HWY_DYNAMIC_DISPATCH(add_residuals)
   (record, history_->get_plan().couplings.data(), age + 1, nullptr, residuals_.data(),
    dirty_flags_.data());
-  for (std::size_t section = 0; section < changes_.size(); ++section) {
+  for (const LogSection section : {kPublicChanges, kChangedColumns}) {
     HWY_DYNAMIC_DISPATCH(unite_changes)(record[section], changes_[section].data());
+  }
+  for (const LogSection section : {kPrivateChanges, kOwnershipChanges}) {
+    unite_pairs(record[section], changes_[section]);
   }
   restore_viewers(record, viewers_);
 }

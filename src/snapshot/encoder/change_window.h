@@ -27,7 +27,7 @@ class ChangeWindow {
   [[nodiscard]] std::uint64_t get_changed_columns(const TypePlan& type) const {
     return changes_[kChangedColumns][type.id.index];
   }
-  // `section` is one of the object masks of a TickRecord.
+  // `section` is one of the three sets of objects of a TickRecord.
   [[nodiscard]] ConstMaskSpan get_changes(LogSection section) const {
     return std::span(changes_[section]).first(block_count_);
   }

@@ -115,9 +115,18 @@ HWY_INLINE void record_column(const TypePlan& type, const ColumnPlan& column, co
       continue;
     }
     const std::size_t mask_index = type.range.first_index / 64 + block;
-    draft[column.visibility == Visibility::kAll ? kPublicChanges : kPrivateChanges][mask_index] |=
-        changed;
-    draft[kOwnershipChanges][mask_index] |= column.controls_visibility ? changed : 0;
+    const auto append_pair = [&](LogSection section) {
+      draft[section].push_back(mask_index);
+      draft[section].push_back(changed);
+    };
+    if (column.visibility == Visibility::kAll) {
+      draft[kPublicChanges][mask_index] |= changed;
+    } else {
+      append_pair(kPrivateChanges);
+    }
+    if (column.controls_visibility) {
+      append_pair(kOwnershipChanges);
+    }
     draft[kChangedColumns][type.id.index] |= std::uint64_t{1} << (&column - type.columns.data()) |
                                              std::uint64_t{column.role == ColumnRole::kVelocity}
                                                  << column.motion.position_column;

@@ -12,7 +12,8 @@ namespace tickwire {
 // minus the acceleration for a linear velocity, minus the scaled new velocity for a linear
 // position.
 enum LogSection : std::uint8_t {
-  // Masks of the objects that exist in both ticks and have a residual in a column of that kind.
+  // The objects that exist in both ticks and have a residual in a column of that kind. The first
+  // section is a mask. The others have few objects, and are pairs of a block and some of its bits.
   kPublicChanges,
   kPrivateChanges,
   kOwnershipChanges,
@@ -41,7 +42,7 @@ inline std::size_t get_mask_size(const CodecPlan& plan, std::size_t section) {
   if (section == kChangedColumns) {
     return std::max<std::size_t>(plan.types.size(), 1);  // No record may be empty.
   }
-  return section < kChangedColumns ? plan.block_count : 0;
+  return section == kPublicChanges ? plan.block_count : 0;
 }
 
 // Every entry is 64 bits, stored with std::bit_cast.
