@@ -2,6 +2,7 @@
 
 #include "sessions/session_checks.h"
 #include "support/known_failure.h"
+#include "transport/datagram_sizes.h"
 #include "test_support/fault_commands.h"
 
 namespace tickwire::test {
@@ -325,6 +326,19 @@ TEST(SnapshotPacingTest, ChainedSnapshotsDoNotEvictTheAcknowledgedViews) {
   cluster.run_for(2s);
   EXPECT_EQ(client.undecodable_count, 0);
   EXPECT_GE(measure_snapshot_rate(cluster, client), 40);
+}
+
+TEST(SnapshotPacingTest, QueueThatHoldsNoFullDatagramGetsSmallShards) {
+  SessionCluster cluster(make_spec(kBallCount), 1);
+  SessionClient& client = cluster.add_client("alice", {.downlink_kbit_s = 300, .queue_ms = 30});
+  ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 10s));
+  std::size_t max_shard_size = 0;
+  cluster.observe_downlink = [&](const SessionReplica& /*replica*/, const RecordedDatagram& sent) {
+    max_shard_size = std::max(max_shard_size, is_snapshot_start(sent.bytes) ? sent.bytes.size() : 0);
+  };
+  cluster.run_for(2s);
+  EXPECT_GT(max_shard_size, 0);
+  EXPECT_LE(max_shard_size, kMinDatagramBytes);
 }
 
 TEST(SnapshotPacingTest, ShortQueueDoesNotHideCongestion) {

@@ -66,8 +66,12 @@ class ClientLink {
   // Returns when a message last arrived from the validated address.
   [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
   [[nodiscard]] const std::optional<Address>& get_address() const { return address_; }
-  // Returns the largest UDP payload that the path carries now.
-  [[nodiscard]] std::size_t get_datagram_size() const { return path_mtu_.get_datagram_size(); }
+  // Returns the largest UDP payload that the path and its queue carry now.
+  [[nodiscard]] std::size_t get_datagram_size() const {
+    return burst_limit_.is_queue_minimal(estimator_.get_shard_loss_rate())
+               ? kMinDatagramBytes
+               : path_mtu_.get_datagram_size();
+  }
   [[nodiscard]] PathMtu& get_path_mtu() { return path_mtu_; }
   [[nodiscard]] const PathMtu& get_path_mtu() const { return path_mtu_; }
   [[nodiscard]] TimePoint get_send_time() const { return send_time_; }

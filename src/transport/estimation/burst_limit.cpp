@@ -22,7 +22,8 @@ void BurstLimit::handle_sample(const LinkSample& sample, double rate, Duration r
     age_ = {};
     if (sample.burst_rate == 0 ||
         std::max(rate, sample.send_rate) < kOverrunFactor * sample.burst_rate) {
-      level_ = std::min(level_ + 1, kLevels.size() - 1);
+      static_assert(kLastLevel == kLevels.size() - 1);
+      level_ = std::min(level_ + 1, kLastLevel);
     }
   } else if (level_ > 0 && age_ > kLevelDuration) {
     age_ = {};
@@ -31,7 +32,7 @@ void BurstLimit::handle_sample(const LinkSample& sample, double rate, Duration r
 }
 
 BurstLimit::Limits BurstLimit::get_limits(double shard_loss_rate) const {
-  return shard_loss_rate > kSevereOverflowLossRate ? kLevels.back() : kLevels[level_];
+  return is_queue_minimal(shard_loss_rate) ? kLevels.back() : kLevels[level_];
 }
 
 }  // namespace tickwire

@@ -18,8 +18,14 @@ class BurstLimit {
   // `rate` is the budget's, before `sample`.
   void handle_sample(const LinkSample& sample, double rate, Duration round_trip_time);
   [[nodiscard]] Limits get_limits(double shard_loss_rate) const;
+  // True if the link's queue holds about one datagram. A large one then passes only an idle link.
+  [[nodiscard]] bool is_queue_minimal(double shard_loss_rate) const {
+    return level_ == kLastLevel || shard_loss_rate > kSevereOverflowLossRate;
+  }
 
  private:
+  static constexpr std::size_t kLastLevel = 2;
+
   std::size_t level_ = 0;  // Bursts are shorter at each.
   Duration age_ = 1s;      // Since a truncation was acted on, or the level fell.
 };
