@@ -1,6 +1,7 @@
 #include <set>
 
 #include "sessions/session_checks.h"
+#include "transport/packet_type.h"
 
 namespace tickwire::test {
 namespace {
@@ -27,15 +28,23 @@ TEST(FailoverTest, NewPrimarySendsADeltaWithoutWaitingForTheClient) {
   EXPECT_EQ(cluster.get_primary().gateway.get_stats().empty_baseline_count, 0);
 }
 
-// The inherited baseline ages by two round trips before the first acknowledgement.
-TEST(FailoverTest, NewPrimarySkipsNoSnapshotOfAClientWithALongRoundTrip) {
+// The inherited baseline ages by two round trips before the first acknowledgement. If it counted as
+// stale, two of three snapshots would be skipped or chained, and a loss would cost several ticks.
+TEST(FailoverTest, LossCostsOneTickBeforeANewPrimaryHasMeasuredALongRoundTrip) {
   SessionCluster cluster;
   SessionClient& client = cluster.join_client("alice", make_clean_link(250));
   cluster.run_for(5s);
-  cluster.fail_over();
-  cluster.run_for(1s);
-  const ViewRecord& first = find_first_view(client, 2);
-  EXPECT_EQ(&client.views.back() - &first, client.views.back().tick - first.tick);
+  cluster.fail_over(50ms);
+  int snapshot_count = 0;
+  client.drops_downlink = [&](const Address& /*server*/, ByteSpan datagram) {
+    return is_snapshot_start(datagram) && ++snapshot_count % 2 == 0;
+  };
+  cluster.run_for(380ms);
+  const std::span<const ViewRecord> views(&find_first_view(client, 2), &client.views.back() + 1);
+  EXPECT_GE(views.size(), 7);
+  for (std::size_t index = 1; index < views.size(); ++index) {
+    EXPECT_EQ(views[index].tick, views[index - 1].tick + 2);
+  }
 }
 
 TEST(FailoverTest, InputsAndEventsSurviveTwoFailoversOnBurstyLinks) {
