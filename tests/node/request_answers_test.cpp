@@ -42,6 +42,30 @@ TEST_F(RequestAnswersTest, RefusedEndHasNoEffect) {
   EXPECT_NE(code, StatusCode::kResourceExhausted);
 }
 
+TEST_F(RequestAnswersTest, RepeatedExpiredTokenDoesNotReadTheStoreEachTime) {
+  start_cluster({.cluster = {.node_count = 3}});
+  create_match("m");
+  const std::string token =
+      call<IssuedToken>(IssueTokenRequest{.match_id = "m", .player_id = "alice", .lifetime = 5s})
+          .token;
+  call<AppliedTick>(EndMatchRequest{"m"});
+  cluster->run_for(2min);
+  int read_count = 0;
+  cluster->get_store().set_observer([&](const StoreRequest& request) {
+    read_count += std::holds_alternative<StoreGetMatch>(request) ? 1 : 0;
+  });
+  cluster->run_for(1s);
+  EXPECT_EQ(read_count, 0);
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    const Client& client =
+        players.emplace_back(*cluster, ClientOptions{.schema = game.schema}, token).get_client();
+    cluster->run_for(500ms);
+    EXPECT_EQ(client.get_state(), ConnectionState::kDisconnected);
+  }
+  cluster->get_store().set_observer(nullptr);
+  EXPECT_LE(read_count, cluster->get_node_count());
+}
+
 TEST_F(RequestAnswersTest, RepeatedCreationMayStateOrOmitADefault) {
   start_cluster();
   const ParameterSpec& parameter = game.parameters.front();

@@ -117,12 +117,17 @@ void RequestRouter::reserve_seats(ReserveSeatsRequest roster,
 }
 
 void RequestRouter::locate_match(const MatchLocationRequest& request) {
-  resolve_match(context_, locator_, {request.match_id, request.incarnation},
-                [this, request](const ResolvedMatch& match) {
-                  context_.messages.send_to_worker(
-                      request.worker_index,
-                      MatchLocationResponse{request.lookup_id, to_location(match)});
-                });
+  const auto respond = [this, request](const ResolvedMatch& match) {
+    context_.messages.send_to_worker(request.worker_index,
+                                     MatchLocationResponse{request.lookup_id, to_location(match)});
+  };
+  // An outcome never changes, so the tokens of a finished match need only one read of the store.
+  if (const auto cached = locator_.find_cached_record(request.match_id, request.incarnation);
+      cached && cached->is_final()) {
+    respond({.state = ResolvedMatch::State::kFinished, .record = cached->config});
+  } else {
+    resolve_match(context_, locator_, {request.match_id, request.incarnation}, respond);
+  }
 }
 
 }  // namespace tickwire
