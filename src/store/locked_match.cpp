@@ -52,13 +52,20 @@ bool changes_row(const MatchReport& report, const MatchRow& row) {
                                  : report.activity == opposite_activity);
 }
 
-MatchReceipt make_receipt(const MatchRow& row, std::size_t copy_count) {
-  return {.has_final_record = row.has_final_record(),
-          .is_acknowledged = row.match.is_acknowledged,
-          .is_complete = row.is_complete,
-          .next_events = std::vector<std::optional<EventSequence>>(copy_count),
-          .has_row = true,
-          .owns_id = row.match.owns_id};
+MatchReceipt make_receipt(const MatchReport& report, const MatchRow& row) {
+  MatchReceipt receipt{
+      .has_final_record = row.has_final_record(),
+      .is_acknowledged = row.match.is_acknowledged,
+      .is_complete = row.is_complete,
+      .next_events = std::vector<std::optional<EventSequence>>(report.copies.size()),
+      .has_row = true,
+      .owns_id = row.match.owns_id};
+  if (!report.record.is_final() &&
+      (row.has_final_record() || row.match.revision > report.revision)) {
+    receipt.later_record = row.match.record;
+    receipt.later_revision = row.match.revision;
+  }
+  return receipt;
 }
 
 LockedMatch::LockedMatch(SqlTransaction& transaction, const ClusterRow& cluster,
@@ -201,7 +208,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
   if (is_changed && (!match.owns_id || may_be_abandoned_attempt(match))) {
     transfer_id_to_successor(transaction_, id_->rows);
   }
-  MatchReceipt receipt = make_receipt(row_, next_events.size());
+  MatchReceipt receipt = make_receipt(report, row_);
   receipt.is_new_row = is_new;
   if (!row_.is_complete) {
     receipt.next_events = std::move(next_events);

@@ -7,8 +7,8 @@ namespace tickwire {
 
 // True if `report` changes `row` even without its copies.
 [[nodiscard]] bool changes_row(const MatchReport& report, const MatchRow& row);
-// For a report with `copy_count` copies, of which the store needs none.
-[[nodiscard]] MatchReceipt make_receipt(const MatchRow& row, std::size_t copy_count);
+// The receipt asks for none of the copies of `report`.
+[[nodiscard]] MatchReceipt make_receipt(const MatchReport& report, const MatchRow& row);
 
 // Reads and changes one incarnation of a locked id. Only `read_events` takes a round trip.
 class LockedMatch {

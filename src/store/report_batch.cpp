@@ -127,7 +127,7 @@ std::vector<MatchReceipt> apply_reports(SqlTransaction& transaction, const Clust
       receipts[index] = apply_locked_report(transaction, cluster, id->second, live_times, report);
     } else if (const MatchRow* const row = find_unchanged_row(report, rows)) {
       live_times.add_report(report, *row);
-      receipts[index] = make_receipt(*row, report.copies.size());
+      receipts[index] = make_receipt(report, *row);
     } else {
       receipts[index].is_skipped = true;
     }

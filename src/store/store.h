@@ -160,6 +160,9 @@ struct MatchReceipt {
   bool is_new_row = false;
   bool owns_id = true;
   bool is_skipped = false;  // Nothing was stored, and only `recovery_time` is valid.
+  // The stored record and its revision, if it supersedes that of the report.
+  std::optional<MatchConfig> later_record{};
+  std::uint64_t later_revision = 0;
 };
 
 // Creates missing rows, and returns one receipt for each report. It stores a copy that needs no

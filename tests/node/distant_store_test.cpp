@@ -74,5 +74,27 @@ TEST_F(DistantStoreTest, NodeDeletesAllPagesOfALargeAcknowledgedResult) {
   EXPECT_EQ(get_store_data().count_event_pages(), 0);
 }
 
+TEST_F(UploadTest, FormerMembersOfRunningMatchesSendNoRequestForEachMatch) {
+  start_cluster({.cluster = {.node_count = 4}});
+  for (int index = 0; index < 20; ++index) {
+    create_match(std::to_string(index));
+  }
+  cluster->run_for(1s);
+  SimulatedNode& node = cluster->get_node(0);
+  node.kill();
+  cluster->run_for(3s);
+  node.restart();
+  cluster->run_for(20s);
+  ASSERT_GE(list_outbox_files(node.get_disk())->size(), 10U);
+
+  int request_count = 0;
+  cluster->get_store().set_observer([&](const StoreRequest& request) {
+    request_count += std::holds_alternative<StoreGetMatch>(request) ? 1 : 0;
+  });
+  cluster->run_for(20s);
+  cluster->get_store().set_observer({});
+  EXPECT_EQ(request_count, 0);
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -110,7 +110,9 @@ class Outbox {
   void read_content(Entry& entry, const std::shared_ptr<std::optional<JournalScan>>& scan);
   void handle_receipt(Entry& entry, const MatchReceipt& receipt);
   void upload_pages(Entry& entry, const CopySource& source, EventSequence first_event);
-  void fetch_record(Entry& entry);
+  void fetch_record(Entry& entry);  // For an entry that must not be reported.
+  void adopt_stored_record(Entry& entry, Revision revision,
+                           const std::optional<MatchConfig>& config);
   // Tells the replicas in the record of `entry` that this node has the match's older events.
   void offer_history(const Entry& entry);
   void keep_files(Entry& entry, bool is_pruned);

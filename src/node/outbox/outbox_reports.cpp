@@ -119,7 +119,7 @@ void Outbox::send_batch() {
 void Outbox::handle_receipt(Entry& entry, const MatchReceipt& receipt) {
   record_row_state(entry, receipt);
   if (receipt.has_final_record && !entry.record.is_final()) {
-    fetch_record(entry);
+    adopt_stored_record(entry, receipt.later_revision, receipt.later_record);
     return;
   }
   entry.needs_content = !entry.files.empty() && !receipt.is_complete && !receipt.is_pruned;
@@ -161,38 +161,48 @@ void Outbox::handle_receipt(Entry& entry, const MatchReceipt& receipt) {
     // A later upload can prove that more of a file's events belong to an incomplete result.
     retain_files(entry, /*may_delete=*/!entry.needs_content || receipt.is_acknowledged);
   } else if (entry.needs_content) {
-    fetch_record(entry);
+    adopt_stored_record(entry, receipt.later_revision, receipt.later_record);
   } else {
     finish_step(entry, advance_report_interval(entry));
   }
 }
 
 void Outbox::fetch_record(Entry& entry) {
-  context_.store.submit(
-      StoreGetMatch{entry.record.match_id, entry.get_incarnation()},
-      [this, &entry](const Result<MatchLookup>& lookup) {
-        const Duration retry_delay = handle_store_status(lookup.get_status());
-        const std::uint64_t version = entry.version;
-        if (lookup.is_ok() && lookup->match) {
-          const PublishedRecord record{entry.record.match_id, lookup->match->revision,
-                                       lookup->match->record};
-          add_record(record);
-          // A primary that is cut off from its peers learns the outcome of a ballot here.
-          if (record.is_final() && record.config.abort_cause != AbortCause::kQuorumLost &&
-              registry_.get_matches().contains(entry.get_incarnation())) {
-            registry_.add_record(record);
-          }
-        }
-        if (!lookup.is_ok() || entry.version != version) {
-          finish_step(entry, retry_delay);
-        } else if (entry.is_unstarted()) {
-          mark_confirmed(entry);
-          retain_files(entry, /*may_delete=*/true);
-        } else {
-          offer_history(entry);
-          finish_step(entry, advance_report_interval(entry));
-        }
-      });
+  context_.store.submit(StoreGetMatch{entry.record.match_id, entry.get_incarnation()},
+                        [this, &entry](const Result<MatchLookup>& lookup) {
+                          const Duration retry_delay = handle_store_status(lookup.get_status());
+                          if (!lookup.is_ok()) {
+                            finish_step(entry, retry_delay);
+                          } else if (lookup->match) {
+                            adopt_stored_record(entry, lookup->match->revision,
+                                                lookup->match->record);
+                          } else {
+                            adopt_stored_record(entry, 0, std::nullopt);
+                          }
+                        });
+}
+
+void Outbox::adopt_stored_record(Entry& entry, Revision revision,
+                                 const std::optional<MatchConfig>& config) {
+  const std::uint64_t version = entry.version;
+  if (config) {
+    const PublishedRecord record{entry.record.match_id, revision, *config};
+    add_record(record);
+    // A primary that is cut off from its peers learns the outcome of a ballot here.
+    if (record.is_final() && record.config.abort_cause != AbortCause::kQuorumLost &&
+        registry_.get_matches().contains(entry.get_incarnation())) {
+      registry_.add_record(record);
+    }
+  }
+  if (entry.version != version) {
+    finish_step(entry, 0s);
+  } else if (entry.is_unstarted()) {
+    mark_confirmed(entry);
+    retain_files(entry, /*may_delete=*/true);
+  } else {
+    offer_history(entry);
+    finish_step(entry, advance_report_interval(entry));
+  }
 }
 
 void Outbox::offer_history(const Entry& entry) {
