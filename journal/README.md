@@ -97,6 +97,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The lists of deleted and ported tests, and their review](test-changes/review.md)
 - [One saved tick for a finished match](saved-tick.md)
 - [Round trips and timeouts of store requests](store-round-trips.md)
+- [What a batch of reports waits for](store-locks.md)
 - [Noticing a restore, and what a drain owes to one](store-recovery.md)
 - [Why `ended` can become `aborted` when all its disks are rolled back](end-on-old-disks.md)
 

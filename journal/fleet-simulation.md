@@ -54,3 +54,22 @@ nodes and 1,600 matches, after the change below (8.0 GB):
 | A table reserves its samples only once it is busy. | Reverted: the encoder then allocates in its steady state. |
 | 4,000 nodes, after the first two changes | `bad_alloc` at the limit of 50 GB, after 6.5 minutes |
 | 1,000 nodes with four workers each | Passed in 22 minutes and 22 GB. The file now has this layout. |
+
+## The quadratic part was in the real node
+
+The list of nodes had been the suspect, but takes only 0.22 kB per pair: 167 bytes in the saved file, 41 in the table and 16 in the list. With 1,200 nodes and
+100 matches, heaptrack found 1.4 of 2.2 GB in the peers' state, at 4.5 kB per peer. In an outage of the store, each node announces itself to 128 further
+peers every 2 s until it has reached all, and a peer's state lived for a minute. With 4,000 nodes, that approaches 72 GB (calculated).
+
+| 1,200 nodes and 20 matches, with the store down for 18 s; simulated, one run each | Peak memory, GB |
+| --- | --- |
+| Before | 3.84 |
+| A link's peers share their datagram buffers. | 3.22 |
+| An idle peer also expires after 2 s, which bounds a node's peers by its rate of calls. | 2.00 |
+
+An expired peer costs two key derivations at its next message. Fewer announcements would have saved more, but they are the only way in which a restarted node
+becomes known during an outage.
+
+`fleet.toml` with 4,000 nodes, four per machine, and 1,000 matches now takes 10.7 GB and 9 CPU minutes. It had no violation. The lists are 3.6 GB of that
+(calculated), and are the only large quadratic part left: each simulated disk holds its node's file. At about 2.5 MB per match, all 10,000 matches would need
+about 33 GB (extrapolated, not run).

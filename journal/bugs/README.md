@@ -313,3 +313,6 @@
 - [A restore right after an acknowledgement offered the result again](acknowledgement-unknown-to-holders.md)
 - [A small deterministic game never got input frames](small-game-on-state-frames.md)
 - [A client on a thin link took its varying delay for a drift of its clock](thin-link-taken-for-drift.md)
+- [Batches of reports queued behind each other for seconds](report-batches-queue.md)
+- [Each connect with an expired token read the store](expired-token-reads-store.md)
+- [The simulation of 4,000 nodes needed over 90 GB](idle-peers-fill-memory.md)

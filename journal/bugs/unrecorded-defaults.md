@@ -18,4 +18,7 @@ hash is all that was stored, and no complete fix exists. For archive files, the 
 checkpoints and archive files. A hash without defaults in the file was rejected, because a running primary recognises
 its restored record by the original hash.
 
+An imported record has only a 64-bit hash of the first request. With 30 parameters, 2^30 sets of stated defaults are equal to a given request, and the hash
+has no structure that would test them together. Accepting the request after an unfinished search would confirm settings that the match may not have.
+
 **Tests.** `UnrecordedDefaultsTest`, and `UnrecordedDefaultsKnownIssueTest` for the open case.
