@@ -17,6 +17,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Lag with the chunk stream](chunk-stream-lag.md): what kept the view lag of thin links, lossy links and takeovers.
 - [Baselines](baselines.md): one rule for both ends, and transfers that outlast the history.
 - [The speed of the chunk stream](chunk-stream-speed.md): one list per subset, a vectorized fitter, and floors.
+- [The shared half of the encoder](shared-records.md): packing without gathers, rows from masks, and less fitting.
 - [Encoder and decoder CPU](encoder-cpu.md)
 - [The encoder with cold caches](encoder-batches.md)
 - [The encoder and the decoder, by instruction count](encoder-instructions.md)
