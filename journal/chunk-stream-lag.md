@@ -43,8 +43,29 @@ The old codec passed 4 of 4. Replicating the tables too was not tried.
 | A recorded LTE link | 310, 1,116 | 275, 1,105 | 4 |
 | **400 kbit/s** | 381 | **460** | 8 |
 
-The last row is a regression. After a few lost snapshots the window grows linearly, where the old delta grew more slowly. The standalone chunk
-that helps after a takeover is the likely cure, but it was not measured there.
+The last row was a regression. After a few lost snapshots the window grows linearly, where the old delta grew more slowly.
+
+## Thin links against 0.4.0, later
+
+At b36d1118, with seeds that were not tuned on. The short queues have 32 players.
+
+| Link | Seeds | 0.4.0: snapshots/s, lag | Now |
+| --- | --- | --- | --- |
+| 400 kbit/s | 8 | 30, 506 | 41, 330 |
+| The same through a failover with an event storm | 20 | 25, 512 | 36, 494 |
+| 300 kbit/s through that failover | 12 | 15, 1,702; a client resumed late in 12 seeds | 24, 1,445; in 6 |
+| 800 kbit/s, 30 ms queue | 4 | 60, 266 | 60, 120 |
+| 400 kbit/s, 30 ms queue | 4 | 19, 2,296 | 33, 1,848 |
+| 300 kbit/s, 30 ms queue | 4 | 4, 9,947 | 7, 2,853 |
+
+| Change | Gain alone |
+| --- | --- |
+| [No false clock drift](bugs/thin-link-taken-for-drift.md) | 400 kbit/s, 12 seeds: 421 to 301, and the worst seed 1,389 to 498 |
+| Datagrams of 768 bytes if the queue holds only one | 300 kbit/s, 30 ms: 9,166 to 2,853. **At 400 kbit/s and 30 ms it costs tail lag**: 1,715 to 2,085 (12 seeds), for 33 snapshots/s instead of 21 |
+| The same for snapshots only, not for event blocks | No difference, so it was not kept |
+| A standalone chunk for any window above 3,000 bytes, not only after a takeover | 345 to 320 at 400 kbit/s, and none at 300 (8 seeds). That is within the noise, so it was not kept |
+
+At 300 kbit/s with a 30 ms queue, a traced client's budget stayed near 160 kbit/s, because no two shards arrive back to back to show the capacity.
 
 ## What failed
 

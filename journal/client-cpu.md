@@ -113,3 +113,29 @@ With 3,072 bots, in us per frame under the profiler: decoding 30, the kernel 14,
 hash 3, and 20 in over a hundred functions. The symbols are the largest item, at 7.4. Each waits seven
 cycles for the length of the one before it, so only a format with two streams or fixed widths would be
 much faster, and fixed widths cost bytes.
+
+## With the chunk stream
+
+A snapshot now takes about twice the time of 0.4.0's: 73 against 36 us at the median, with both running at once on a busy host. About 40% of it is
+`read_residuals`, which needs two dependent divisions for most values. Nothing else has more than a sixth: unpacking takes about that, and
+the rest is spread over chunks, the direct section and prediction, and is mostly cache misses.
+
+These changes were measured only together, because each is below the noise:
+
+- Only the direct and private columns of the baseline are unpacked, into one reused world.
+- A client unfolds only the end of a block that it lacks, and the window's solver allocates nothing per equation.
+- The log is searched from its end. Prefetching the world that is unpacked into gained nothing, and was removed.
+
+| Real, before and after | Before | After |
+| --- | --- | --- |
+| Applying a snapshot, both at once on one core, median in us | 72.1 / 55.9 / 58.2 | 71.4 / 54.9 / 57.0 |
+| The same in a shared workspace | 51.6 | 50.7 |
+| In a shared workspace, on separate cores | 56.1 / 59.4 / 59.8 | 47.8 / 47.9 / 48.9 |
+| With its own workspace, on separate cores | 57.9 / 61.1 / 64.0 | 49.2 / 61.0 / 67.7 |
+| A bot's frame, 95% light bots, 128 per thread, us | 21.3 / 22.1 | 21.6 / 21.8 |
+
+**The light bots did not get faster.** In a profile with 256 bots per thread, 29% is the kernel, and about 15% is the decoding of the 5% that are not light.
+No other function has more than 5%.
+
+**Bots keep their own sockets** instead of `UdpClient`'s transport; this was decided from the code, and not measured. The link model needs the kernel's
+receive times, which also let a bot read once per link delay, in one call. The portable socket has no such times, so it would take two calls in every frame.
