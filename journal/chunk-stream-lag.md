@@ -60,7 +60,7 @@ At b36d1118, with seeds that were not tuned on. The short queues have 32 players
 
 | Change | Gain alone |
 | --- | --- |
-| [No false clock drift](bugs/thin-link-taken-for-drift.md) | 400 kbit/s, 12 seeds: 421 to 301, and the worst seed 1,389 to 498 |
+| [No false clock drift](bugs/thin-link-taken-for-drift.md) | 400 kbit/s, 12 seeds: 420 to 301, and the worst seed 1,389 to 498 |
 | Datagrams of 768 bytes if the queue holds only one | 300 kbit/s, 30 ms: 9,166 to 2,853. **At 400 kbit/s and 30 ms it costs tail lag**: 1,715 to 2,085 (12 seeds), for 33 snapshots/s instead of 21 |
 | The same for snapshots only, not for event blocks | No difference, so it was not kept |
 | A standalone chunk for any window above 3,000 bytes, not only after a takeover | 345 to 320 at 400 kbit/s, and none at 300 (8 seeds). That is within the noise, so it was not kept |

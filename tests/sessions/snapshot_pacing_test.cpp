@@ -2,8 +2,8 @@
 
 #include "sessions/session_checks.h"
 #include "support/known_failure.h"
-#include "transport/datagram_sizes.h"
 #include "test_support/fault_commands.h"
+#include "transport/datagram_sizes.h"
 
 namespace tickwire::test {
 namespace {
@@ -334,7 +334,8 @@ TEST(SnapshotPacingTest, QueueThatHoldsNoFullDatagramGetsSmallShards) {
   ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 10s));
   std::size_t max_shard_size = 0;
   cluster.observe_downlink = [&](const SessionReplica& /*replica*/, const RecordedDatagram& sent) {
-    max_shard_size = std::max(max_shard_size, is_snapshot_start(sent.bytes) ? sent.bytes.size() : 0);
+    max_shard_size =
+        std::max(max_shard_size, is_snapshot_start(sent.bytes) ? sent.bytes.size() : 0);
   };
   cluster.run_for(2s);
   EXPECT_GT(max_shard_size, 0);
