@@ -73,8 +73,10 @@ class ChunkWriter {
     for (const std::size_t index : added_indices_) {
       const std::uint8_t type = block_types[index / 64].index;
       const std::size_t is_new = spawn_ages[index] < age ? 1 : 0;
-      // An added object is not kept. A branch would be unpredictable.
-      const std::size_t anchor = index ^ ((index ^ anchors[index]) & (0 - is_new));
+      // An added object is not kept. A branch would be unpredictable, and the anchors of other
+      // objects than new ones are not in the cache.
+      const std::size_t selector = 0 - is_new;
+      const std::size_t anchor = index ^ ((index ^ anchors[index & selector]) & selector);
       const std::size_t is_anchored = kept[anchor / 64] >> anchor % 64 & 1;
       const Interval* const record = intervals[is_anchored] + index;
       hwy::Prefetch(record);

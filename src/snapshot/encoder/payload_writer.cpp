@@ -111,7 +111,10 @@ void write_payloads(std::span<const PayloadRequest> requests, WriterScratch& scr
       prefetch_object(*remaining[1].view.stream);
     }
     if (!remaining.empty()) {
-      remaining[0].view.stream->prefetch_for_write();
+      const ClientView& next = remaining[0].view;
+      next.stream->prefetch_for_write();
+      prefetch_elements(next.visible);
+      prefetch_elements(next.stream_chunk.kept);
     }
     extend_stream(request, scratch);
     request.options.offset = request.options.size = 0;
