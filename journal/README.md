@@ -18,6 +18,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Baselines](baselines.md): one rule for both ends, and transfers that outlast the history.
 - [The speed of the chunk stream](chunk-stream-speed.md): one list per subset, a vectorized fitter, and floors.
 - [The shared half of the encoder](shared-records.md): packing without gathers, rows from masks, and less fitting.
+- [The per-client half of the encoder](chunk-writer-speed.md): predicted repeats, two subsets per chunk, and four ways to append records.
 - [Encoder and decoder CPU](encoder-cpu.md)
 - [The encoder with cold caches](encoder-batches.md)
 - [The encoder and the decoder, by instruction count](encoder-instructions.md)
