@@ -70,6 +70,7 @@ A table that the previous tick has not used also waits, which spares the tables 
 - **Rough fits without a line** cost 3% of the bytes after takeovers. Trying fewer lines saved 5% of their time, and was dropped.
 - **Prefetching a batch's output in shares, and sets that get their memory in the order of use,** gained about 3 us on real nodes, which is
   within the noise. They stay because the second bounds the memory by the sets of one tick.
+- **Not testing the residuals of a type whose columns are all direct** moved the cache misses to the next loop: 503 against 502 us.
 - **A wrong guess:** `memmove` in the benchmark's profile is mostly its own copy of the world. On real nodes its largest caller is the
   history, with 13 us, as the first reader of three cold worlds.
 
@@ -98,8 +99,8 @@ a list of departures, which grows only because its benchmark names no acknowledg
 
 The arena's bytes fell from 908.2 to 903.9. Those of the large world rose from 6,105 to 6,131.
 
-So the arena is level with 0.4.0 in the benchmark, and the others are not. On real nodes the stage was still about a fifth above 0.4.0, at
-1216e887: 614 against 515 us, with two clusters on one core of the overloaded host. What stands in the way:
+So the arena is level with 0.4.0 in the benchmark, and the others are not. On real nodes the stage is still 9 to 16% above 0.4.0: 547 and
+544 us against 472 and 499, at a517b656, with two clusters on one core of the overloaded host. What stands in the way:
 
 - **The models.** A value takes about 110 vector operations, and the hard world has 110,000 values per tick. The three loops
   are 60% of packing, and no instruction stands out in them.
