@@ -20,7 +20,8 @@ Only the last option was built. The others were rejected by reading the code.
 
 A queued delta is kept until it is acknowledged. Its baseline has left the history by then, so a loss would otherwise cost a full
 snapshot. Only the lost delta is sent again. The first version resent all later ones too, and waited for a clear link
-between them: on a [marginal link](bugs/marginal-link.md) the median view age was then 1,956 ms, against 680 now. The session leaves this mode once the acknowledged tick will stay in the history for two more intervals.
+between them: on a [marginal link](bugs/marginal-link.md) the median view age was then 1,956 ms, against 680 now. After two losses in a row, all
+reported deltas are sent again: with one per round trip, a client had not caught up 2 s after an outage of 200 ms, and now takes 0.6 s. The session leaves this mode once the acknowledged tick will stay in the history for two more intervals.
 
 Simulated, with 32,400 objects at 128 ticks/s, of which 40 move. Each cell covers round trips of 40 and 200 ms, with three runs each.
 The load gives every object a new value.

@@ -124,7 +124,8 @@ TEST_F(LongTransferTest, ClientCatchesUpAfterItsJoinAndAfterALevelLoad) {
 }
 
 TEST_F(LongTransferTest, LostDeltasAreSentAgainAfterTheirBaselineHasLeftTheHistory) {
-  ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 6s));
+  // The first view is followed by its parity shards, and then by the deltas.
+  ASSERT_TRUE(cluster.run_until([&] { return client.views.size() >= 2; }, 6s));
   client.drops_downlink = drop_all;
   cluster.run_for(200ms);
   client.drops_downlink = nullptr;

@@ -1,6 +1,7 @@
 #include "node/sessions/snapshot_backlog.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tickwire {
 namespace {
@@ -21,15 +22,23 @@ void SnapshotBacklog::handle_report(std::optional<Tick> acknowledged_tick,
     byte_count_ -= count_bytes(entries_.front());
     entries_.pop_front();
   }
-  if (entries_.empty() ||
-      entries_.front().last_packet.value_or(reported_packet) >= reported_packet) {
+  const auto is_reported = [&](const Entry& entry) {
+    return entry.last_packet && *entry.last_packet < reported_packet;
+  };
+  if (entries_.empty() || !is_reported(entries_.front())) {
     return;
   }
-  // The client holds the next few deltas until this one arrives.
-  Entry& lost = entries_.front();
+  const Entry& lost = entries_.front();
   is_broken_ = is_broken_ || acknowledged_tick != lost.baseline;
-  lost.is_sent = false;
-  lost.last_packet.reset();
+  // The client holds the next few deltas until this one arrives. But after two losses in a row,
+  // finding each further one would take another round trip.
+  const bool is_run_of_losses = std::exchange(lost_tick_, lost.tick) == lost.baseline;
+  for (Entry& entry : entries_) {
+    if (is_reported(entry) && (is_run_of_losses || &entry == &lost)) {
+      entry.is_sent = false;
+      entry.last_packet.reset();
+    }
+  }
 }
 
 bool SnapshotBacklog::is_sent() const { return std::ranges::all_of(entries_, &Entry::is_sent); }

@@ -57,6 +57,7 @@ class SnapshotBacklog {
   std::deque<Entry> entries_;
   std::size_t byte_count_ = 0;
   std::optional<Tick> acknowledged_tick_;
+  std::optional<Tick> lost_tick_;  // Of the last delta that was found to be lost.
   Tick newest_tick_;
   Tick planned_tick_;
   std::size_t max_byte_count_;
