@@ -316,3 +316,4 @@
 - [Batches of reports queued behind each other for seconds](report-batches-queue.md)
 - [Each connect with an expired token read the store](expired-token-reads-store.md)
 - [The simulation of 4,000 nodes needed over 90 GB](idle-peers-fill-memory.md)
+- [A deletion that was committed seconds later still freed its match's id](deletion-committed-later.md)

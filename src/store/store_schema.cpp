@@ -89,6 +89,7 @@ constexpr const char* kIsUnexpectedDeletion = R"(
 // Such a deletion starts automatic recovery mode in its own transaction, so that no request takes
 // the missing row for a free id. {0} is kAutomaticRecovery, and {1} is kIsUnexpectedDeletion.
 constexpr std::array kPostgresqlTriggers{
+    "DROP FUNCTION IF EXISTS tickwire_handle_deletion CASCADE",
     R"(CREATE FUNCTION tickwire_handle_deletion() RETURNS trigger LANGUAGE plpgsql
          SET search_path FROM CURRENT AS $$ BEGIN
            IF TG_OP = 'DELETE' THEN

@@ -112,6 +112,8 @@ TEST_F(PostgresTest, DeletionOfAMatchStartsRecoveryModeAgain) {
   // As in a store that was initialized without the triggers.
   query_first_member("DROP FUNCTION tickwire_handle_deletion CASCADE");
   ASSERT_EQ(initialize_store(options).get_message(), "");
+  query_first_member("DROP TRIGGER tickwire_deletion ON tickwire_matches");
+  ASSERT_EQ(initialize_store(options).get_message(), "");
   for (const std::string statement :
        {"DELETE FROM tickwire_matches WHERE match_id = 'm'", "TRUNCATE tickwire_matches CASCADE"}) {
     call(StoreRegisterMatch{"m", 1, running});
@@ -127,6 +129,23 @@ TEST_F(PostgresTest, DeletionOfAMatchStartsRecoveryModeAgain) {
     EXPECT_TRUE(call(StoreSetRecoveryMode{false, state.recovery_time}).is_recovering);
     call(StoreSetRecoveryMode{false});
   }
+}
+
+TEST_F(PostgresTest, PassBeforeTheCommitOfADeletionReconcilesNoNode) {
+  start_store();
+  call(StoreRegisterMatch{"m", 1, running});
+  call(StoreHeartbeat{"a", 1, {}});
+  StoreConnector connector(options);
+  SqlConnection& deleter = **connector.connect();
+  ASSERT_TRUE(deleter.execute("BEGIN", {}).is_ok());
+  ASSERT_TRUE(deleter.execute("DELETE FROM tickwire_matches", {}).is_ok());
+  EXPECT_FALSE(call(StoreFinishReconciliation{"a"}).is_recovering);
+  ASSERT_TRUE(deleter.execute("COMMIT", {}).is_ok());
+
+  const StoreState state = call(StoreGetState());
+  EXPECT_THAT(state.unreconciled_nodes, testing::ElementsAre("a"));
+  EXPECT_THAT(call(StoreFinishReconciliation{"a", state.recovery_time}).reconciled_nodes,
+              testing::ElementsAre("a"));
 }
 
 TEST_F(PostgresTest, VisibleButUnreplicatedCommitConfirmsNothing) {
