@@ -164,6 +164,28 @@ TEST_F(BusyClusterTest, PauseOfASlowWorkerAndItsStandbysStartsNoHandover) {
   EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
 }
 
+TEST_F(BusyClusterTest, NodeThatKeepsStallingGetsNoStandbyBack) {
+  // The others are so loaded that a failed machine is preferred once it answers, but hand nothing
+  // over. So the first node has only standbys, and no takeover marks it.
+  ASSERT_NO_FATAL_FAILURE(start_matches(4, {.snapshot_encode = 2600us}, 16, 1));
+  for (int index = 0; index < 16; ++index) {
+    const std::string match_id = "match-" + std::to_string(index);
+    if (call<MatchStatus>(GetMatchRequest{match_id}).summary.primary.worker.node ==
+        SimulatedNode::make_name(0)) {
+      call<AppliedTick>(EndMatchRequest{match_id});
+    }
+  }
+  cluster->run_for(2s);
+  for (int stall = 0; stall < 6; ++stall) {
+    if (stall == 4) {
+      events.clear();
+    }
+    pause_first_node();
+    cluster->run_for(2s);
+  }
+  EXPECT_EQ(count_events(NodeEventKind::kStandbyRemoved), 0);
+}
+
 TEST_F(BusyClusterTest, SurvivorsUseTheirCpuTimeAndStartTicksOnTime) {
   ASSERT_NO_FATAL_FAILURE(start_matches(4, kFullMatchCosts, 36, 4));
   cluster->get_node(0).kill();

@@ -52,6 +52,18 @@ TEST_F(PeerDelayTest, OnlyARepeatedStallMarksTheMachineAsSlowForLong) {
   EXPECT_FALSE(delay.was_slow_recently(now + 41s));
 }
 
+TEST_F(PeerDelayTest, RepeatedLongStallsMarkTheMachineSlow) {
+  delay.record_long_stall(now);
+  EXPECT_FALSE(delay.was_slow_recently(now));
+  delay.record_long_stall(now + 3s);
+  EXPECT_TRUE(delay.was_slow_recently(now + 4s));
+  EXPECT_FALSE(delay.is_persistently_slow(now + 3s));
+  delay.record_long_stall(now + 6s);
+  EXPECT_TRUE(delay.is_persistently_slow(now + 19s));
+  delay.record_long_stall(now + 22s);
+  EXPECT_FALSE(delay.was_slow_recently(now + 22s));
+}
+
 TEST_F(PeerDelayTest, LongPathsAreNoQueue) {
   send_frames(10s, {80ms, 30ms});
   EXPECT_EQ(delay.get_queue_count(), 0U);

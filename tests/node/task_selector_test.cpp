@@ -58,7 +58,8 @@ TEST(TaskSelectorTest, OptionalEncodesRunNewestFirstAndDelayNoTickOnceTheyHaveWa
       {"one after a drop", {make_encode(1ms, kNormal), make_encode(5ms, kAfterDrop)}, 1},
       {"a required one", {make_encode(1ms, kAfterDrop), make_encode(5ms)}, 1},
       {"a tick that is just due", {make_encode(5ms, kNormal), make_tick(0ms)}, 1},
-      {"before a standby's frame", {standby_frame, make_encode(5ms, kNormal)}, 1},
+      {"a new one before a standby's frame", {standby_frame, make_encode(1ms, kNormal)}, 1},
+      {"an old one after a standby's frame", {make_encode(5ms, kNormal), standby_frame}, 1},
       {"an expired one after earlier ticks", {make_encode(17ms, kNormal), make_tick(15ms)}, 1},
       {"an expired one before later ticks", {make_tick(0ms), make_encode(17ms, kNormal)}, 1},
   }));

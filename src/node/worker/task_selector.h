@@ -31,9 +31,13 @@ class TaskSelector {
 
   // Returns null if no task is due.
   [[nodiscard]] Owner* get_next_owner() const {
+    // An optional encode that has waited also yields to a standby's frames, which a handover may
+    // be waiting for.
+    const bool has_encode_waited =
+        encode_.task.due_time < now_ - max_lateness_ && other_.owner != nullptr &&
+        (encode_.task.is_optional_encode() || other_.task.priority_time <= now_);
     const bool is_other_first =
-        other_.task.priority_time <= now_ &&
-        std::min(other_.task.priority_time, encode_.task.due_time) < now_ - max_lateness_ &&
+        (has_encode_waited || other_.task.priority_time < now_ - max_lateness_) &&
         (encode_.task.priority_time > now_ || other_.task.priority_time == TimePoint::min());
     return encode_.owner == nullptr || is_other_first ? other_.owner : encode_.owner;
   }
