@@ -26,6 +26,17 @@ TEST(BacklogMeterTest, LateTicksOfAWorkerWithIdleTimeAreNoBacklog) {
   }
 }
 
+TEST(BacklogMeterTest, SpareTimeCountsAsIdleOnlyWhileTicksStartOnTime) {
+  BacklogMeter meter;
+  meter.finish_interval();
+  for (const auto& [delay, is_saturated] : {std::pair(40ms, true), {5ms, false}}) {
+    meter.record_spare_time();
+    meter.record_tick(delay);
+    meter.finish_interval();
+    EXPECT_EQ(meter.is_saturated(), is_saturated);
+  }
+}
+
 TEST(BacklogMeterTest, WorkerWithoutIdleTimeIsSaturatedEvenIfNoTickRuns) {
   BacklogMeter meter;
   meter.record_idle_time();

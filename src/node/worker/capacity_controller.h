@@ -25,10 +25,10 @@ class CapacityController {
   // Call when no task is due.
   void record_idle_time() {
     has_idle_time_ = true;
-    record_spare_time();
+    backlog_meter_.record_idle_time();
   }
   // Call before a task that the worker would drop if its ticks were late.
-  void record_spare_time() { backlog_meter_.record_idle_time(); }
+  void record_spare_time() { backlog_meter_.record_spare_time(); }
 
   // Returns the load that `replica` would add at the full rate.
   [[nodiscard]] double project_load(const ReplicaDescription& replica) const;
