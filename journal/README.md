@@ -128,6 +128,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [One capacity policy](capacity-policy.md)
 - [Load control on hosts that withhold CPU time](shared-hosts.md)
 - [Where the view lag above the ideal sender goes](view-lag-budget.md)
+- [View lag through a failover at peak](failover-lag.md)
 - [Ablations of the capacity code](capacity-ablations.md)
 - [Why a worker's ticks started late](worker-stalls.md)
 - [Which side of a link is slow](peer-delay.md)

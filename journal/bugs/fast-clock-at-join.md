@@ -8,4 +8,6 @@ clock was about 250 ms ahead of the views, and it slewed back at 5%.
 **Fix.** The median is of the slopes so far, from five on, and the least drift that counts is larger while there are few. When the rate falls by 3% or more,
 `ServerClock` discards its samples and steps back. No view exists for the skipped time, so nothing jumps on the screen.
 
+**A regression.** With so few slopes, the varying delay of a thin link could pass for a drift. A drift must now also exceed three standard errors.
+
 **Test.** `ClientTest.ClientWithAFastClockInterpolatesAfterFourSeconds`.
