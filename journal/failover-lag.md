@@ -53,7 +53,7 @@ Real, on an idle VM with 32 cores, alternately, with the file's seed and a kille
 | 10, with 90% light bots | 103.8, 112.0, 104.2 | 102.2, 98.7, 99.2 | 550, then 549 |
 
 With a paused node, 10 matches per core and six other seeds, on a machine whose load average was 200 to 1,000: 100.5 to 126.4 ms before, with a median of 108,
-and 98.0 to 127.6 at a5db7c50, with a median of 102. The worst runs of both had needless takeovers.
+and 98.0 to 127.6 at a5db7c50, with a median of 102. Two runs of each had 19 to 29 primary changes instead of 8.
 
 ## What failed, and wrong guesses
 
