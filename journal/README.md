@@ -149,6 +149,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A whole region on separate machines](region.md)
 - [A server API for engines](server-c-api.md)
 - [Recovery of a busy cluster from a short fault](overload-recovery.md)
+- [Shedding only what the CPU time requires](overload-control.md)
 
 ## Testing and packaging
 

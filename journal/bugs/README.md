@@ -317,3 +317,5 @@
 - [Each connect with an expired token read the store](expired-token-reads-store.md)
 - [The simulation of 4,000 nodes needed over 90 GB](idle-peers-fill-memory.md)
 - [A deletion that was committed seconds later still freed its match's id](deletion-committed-later.md)
+- [Matches moved although no move could help their clients](futile-handovers.md)
+- [A worker fell seconds behind beside workers with room](cooldown-blocks-overload-handover.md)

@@ -7,3 +7,4 @@
 | `LightBotsTest.CauseTheTrafficOfFullBotsThroughLossAndAFailover` | The downlink's bound of 3% applies to the mean of seeds 1 to 6, instead of seed 1. All other assertions apply to each seed. | The downlink's ratio varies from 0.97 to 1.09 between seeds, and reached 1.05 before these changes, because the bots play differently. Seed 1 gave 0.9699. |
 | `SlowMachineKnownIssueTest.DelayOfAllMachinesMovesNoMatch` | It searches 100 seeds for the known failure, instead of 20. | The first 20 no longer show it, but the bug remains: a similar scenario moves a match in 11 of 100 seeds, against 7 before. |
 | `HeavyGameAtTheMinimumTickRateKeepsTheMinimumSnapshotRate` | It is a normal test. | All its 100 seeds hold. |
+| `LoadBalancerTest.WorkerAtTheMinimumRateTakesNoPrimaryFromAnOverloadedOne` | A spectator first asks the full worker for a seat. All assertions are unchanged. | Its precondition is a worker at the minimum rate with a load below 0.8. A worker now [leaves its reserve unused](../overload-control.md) only after a refusal. |

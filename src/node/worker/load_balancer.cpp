@@ -253,11 +253,12 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   }
   const bool has_failed_over_match = std::ranges::any_of(
       matches_, [](const auto& hosted) { return hosted->get_replica().get_term() > 1; });
-  return offer.is_at_min_rate ? (plan_.headroom.new_work > 0 || has_failed_over_match) &&
-                                    load <= plan_.headroom.replacement_standby - plan_.transient_load
-                              : (plan_.load_rate_limit == kMaxSnapshotRateLimit ||
-                                 offer.max_successor_load > kMaxLoad) &&
-                                    plan_.admitted_load + load <= offer.max_successor_load;
+  return offer.is_at_min_rate
+             ? (plan_.headroom.new_work > 0 || has_failed_over_match) &&
+                   load <= plan_.headroom.replacement_standby - plan_.transient_load
+             : (plan_.load_rate_limit == kMaxSnapshotRateLimit ||
+                offer.max_successor_load > kMaxLoad) &&
+                   plan_.admitted_load + load <= offer.max_successor_load;
 }
 
 // Uses the higher estimate: a worker without primaries has not measured their cost, and a slower
