@@ -31,6 +31,7 @@ each worker's plan, busy share and tick delay per 100 ms showed why. These figur
 | A worker whose snapshots reach some client moves a match for probes only once, and only to a healthy worker with room. Simulated, four outages of a match's own clients: moves | 10 | 1 |
 | For 500 ms after a pause, late releases are no evidence against the primary. Simulated: handovers | 3 | 0 |
 | A second stall of a failure timeout within 15 s marks the machine as slow, and a lasting mark outweighs any load in placement. Simulated, one of six nodes loses 8% in stalls of 80 ms, two seeds: rebuilt standby sets | 72, 84 | 63, 68 |
+| The same, simulated with loaded peers: standbys removed in six further stalls | 28 | 0 |
 
 With the first four rows, `shared_hosts` with 90 matches rose from 26 to 32 snapshots/s.
 

@@ -165,8 +165,7 @@ TEST_F(BusyClusterTest, PauseOfASlowWorkerAndItsStandbysStartsNoHandover) {
 }
 
 TEST_F(BusyClusterTest, NodeThatKeepsStallingGetsNoStandbyBack) {
-  // The others are so loaded that a failed machine is preferred once it answers, but hand nothing
-  // over. So the first node has only standbys, and no takeover marks it.
+  // The first node has only standbys, so no takeover marks it.
   ASSERT_NO_FATAL_FAILURE(start_matches(4, {.snapshot_encode = 2600us}, 16, 1));
   for (int index = 0; index < 16; ++index) {
     const std::string match_id = "match-" + std::to_string(index);
@@ -176,12 +175,16 @@ TEST_F(BusyClusterTest, NodeThatKeepsStallingGetsNoStandbyBack) {
     }
   }
   cluster->run_for(2s);
-  for (int stall = 0; stall < 6; ++stall) {
-    if (stall == 4) {
+  // The others search for a lighter worker. No new standby lasts long enough for a handover.
+  for (int index = 1; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).set_conditions({.extra_tick_cost = 1200us});
+  }
+  for (int stall = 0; stall < 14; ++stall) {
+    if (stall == 8) {
       events.clear();
     }
     pause_first_node();
-    cluster->run_for(2s);
+    cluster->run_for(600ms);
   }
   EXPECT_EQ(count_events(NodeEventKind::kStandbyRemoved), 0);
 }
