@@ -51,6 +51,9 @@ to gain, so the rate there is set by the CPU time per tick. The stall was worse,
 reported that it was behind, so its peers were probably quicker to replace it. It now does in an interval with a tick over 25 ms late. That gave 10 and 22 changes against 23 and 22 on another
 host, which proves nothing, and eight simulated seeds showed no difference before.
 
+Together with the other speed work up to b804c677, on a shared Zen 5 VM with four nodes and 97% light bots, one run each: 12 matches per core got 58.0 snapshots/s and
+4.4 ms, against 56.1 and 19 at 9f4e6aed. 14 per core got 58.4 and 2.9 ms, against 39.2 and 15.
+
 ## Wrong guesses
 
 - **Deleting the ramp.** `overload` requires half of its seconds at 30 snapshots/s or fewer, and a worker near the minimum rate has nothing left to drop. A narrow ramp without the reserve stays.
@@ -88,4 +91,6 @@ Three nodes with two workers and 66 matches had no disconnect either, but their 
 - **Small matches save nearly nothing at a lower rate.** A tick without snapshots still runs an encode and a release, whose time counts as the cost of the remaining snapshots: 39 us each at 21 per second,
   against 26 at 60. A worker at a load of about 1 therefore stays near the minimum rate.
 - **A worker whose ticks and minimum rate do not fit falls behind** until it has handed matches over, one per 100 ms, because the minimum rate has priority over the schedule.
+- **A throttled primary on two machines** misses the time to resume in 13 of 150 seeds of `tests/simulation/slow_machines/two_machines.toml`, against 7 before. In the traced seed, the standby
+  suspects it after 0.5 s, but does not seal for 420 ms, probably for lack of an answer of its voter. A burst of frames then ends the suspicion. Excusing only the first silence in a row gave 12.
 - **A worker without replicas cannot see its own stalls.** Its slow mark expires after 15 s, and it gets a few standbys again.
