@@ -319,3 +319,5 @@
 - [A deletion that was committed seconds later still freed its match's id](deletion-committed-later.md)
 - [Matches moved although no move could help their clients](futile-handovers.md)
 - [A worker fell seconds behind beside workers with room](cooldown-blocks-overload-handover.md)
+- [A short queue disconnected playing clients with `view_too_large`](short-queue-limits-view-size.md)
+- [The backlog of a long first transfer was discarded](backlog-discarded.md)

@@ -1,6 +1,9 @@
 // Worlds of many unchanging objects, which a client must not get again.
 #include "sessions/session_checks.h"
 #include "snapshot/format/baseline_rule.h"
+#include "snapshot/fragments.h"
+#include "transport/datagram_sizes.h"
+#include "transport/server_message.h"
 
 namespace tickwire::test {
 namespace {
@@ -66,6 +69,40 @@ class LevelLoadGame : public StaticGame {
   }
 };
 
+// The test schema with more fields, so that a view can approach kMaxDataShardCount datagrams.
+struct WideSchema : TestSchema {
+  std::array<IntField, 5> extra_fields = {schema->add_int(ball, "a"), schema->add_int(ball, "b"),
+                                          schema->add_int(ball, "c"), schema->add_int(ball, "d"),
+                                          schema->add_int(ball, "e")};
+};
+
+const WideSchema& get_wide_schema() {
+  static const WideSchema schema;
+  return schema;
+}
+
+class WideGame : public StaticGame {
+ public:
+  using StaticGame::StaticGame;
+
+  void start(TickContext& context) override {
+    StaticGame::start(context);
+    World& world = context.get_world();
+    world.for_each(get_wide_schema().ball, [&](ObjectId ball) {
+      for (const IntField field : get_wide_schema().extra_fields) {
+        world.set(ball, field, context.get_random().draw_int(0, 1 << 30));
+      }
+    });
+  }
+};
+
+template <class Implementation>
+GameDefinition make_large_game() {
+  GameDefinition game = make_test_game<Implementation>();
+  game.parameters.front().max = kMaxObjectCount;
+  return game;
+}
+
 // The world is at the object limit, and its full snapshot takes over 300 ticks.
 class LongTransferTest : public testing::Test {
  protected:
@@ -73,12 +110,6 @@ class LongTransferTest : public testing::Test {
     MatchSpec spec = make_spec(32400, 0);
     spec.tick_rate = kMaxTickRate;
     return spec;
-  }
-
-  static GameDefinition make_large_game() {
-    GameDefinition game = make_test_game<LevelLoadGame>();
-    game.parameters.front().max = kMaxObjectCount;
-    return game;
   }
 
   LongTransferTest() { client.submits_inputs = false; }
@@ -107,7 +138,7 @@ class LongTransferTest : public testing::Test {
     return link;
   }
 
-  SessionCluster cluster{make_large_spec(), 1, make_large_game()};
+  SessionCluster cluster{make_large_spec(), 1, make_large_game<LevelLoadGame>()};
   SessionClient& client = cluster.add_client("alice", make_thin_link());
 };
 
@@ -147,6 +178,52 @@ TEST(LargeWorldTest, ClientGetsDeltasAfterAFullSnapshotThatTakesOver128Ticks) {
   cluster.run_for(3s);
   ASSERT_TRUE(client.is_connected());
   EXPECT_GE(client.views.size(), 3 * 20U);
+}
+
+TEST(LargeWorldTest, ViewThatExceedsTheShardLimitOfSmallDatagramsDoesNotEndTheSession) {
+  GameDefinition game = make_large_game<WideGame>();
+  game.schema = get_wide_schema().schema;
+  SessionCluster cluster(make_spec(30000, 0), 1, game);
+  LinkOptions link = make_clean_link(60);
+  link.downlink_kbit_s = 1000;
+  link.queue_ms = 20;
+  SessionClient& client = cluster.add_client("alice", link);
+  client.submits_inputs = false;
+  client.decoder.emplace(
+      std::make_shared<WorldLayout>(cluster.get_match().get_world().get_layout()), PlayerIndex{0});
+  cluster.run_for(10s);
+  client.link = LinkModel(make_clean_link(60), 1, cluster.now);
+  ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 20s));
+  EXPECT_GT(client.views.front().payload_size,
+            kMaxDataShardCount * get_max_shard_size(kMinDatagramBytes));
+}
+
+void expect_one_full_snapshot_per_client(int tick_rate, const LinkOptions& link) {
+  MatchSpec spec = make_spec(32400, 0);
+  spec.tick_rate = tick_rate;
+  SessionCluster cluster(spec, 1, make_large_game<StaticGame>());
+  for (int index = 0; index < 6; ++index) {
+    cluster.add_client(std::to_string(index), link).submits_inputs = false;
+  }
+  for (const SessionClient& client : cluster.clients) {
+    ASSERT_TRUE(cluster.run_until([&] { return client.views.size() >= 60; }, 20s));
+    EXPECT_EQ(std::ranges::count(client.views, false, &ViewRecord::has_baseline), 1);
+  }
+}
+
+TEST(LargeWorldTest, BacklogSurvivesADecreaseOfTheDatagramSize) {
+  LinkOptions link = make_clean_link(20);
+  link.downlink_kbit_s = 2000;
+  link.queue_ms = 500;
+  link.reorder_percent = 10;  // Makes bursts seem truncated.
+  expect_one_full_snapshot_per_client(128, link);
+}
+
+TEST(LargeWorldTest, BacklogContinuesWhileALongQueueMakesTheLinkSeemDown) {
+  LinkOptions link = make_clean_link(60);
+  link.downlink_kbit_s = 500;
+  link.queue_ms = 5000;
+  expect_one_full_snapshot_per_client(60, link);
 }
 
 TEST(LargeWorldTest, ChangeOfAFieldsStatisticsResendsNoUnchangedObject) {

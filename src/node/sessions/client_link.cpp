@@ -14,6 +14,12 @@ constexpr Duration kMaxDeficit = 250ms;
 // Fewer than LinkEstimator remembers, so that it can use every report.
 constexpr PacketNumber kMaxUnreportedCount = 448;
 
+ShardLayout plan_shards(std::size_t payload_size, std::size_t datagram_size) {
+  return payload_size <= get_max_unsplit_size(datagram_size)
+             ? ShardLayout{payload_size}
+             : ShardLayout::plan(payload_size, get_max_shard_size(datagram_size));
+}
+
 }  // namespace
 
 ClientLink::ClientLink(GatewayState& gateway, const SessionKeys& keys, ReplicaId replica,
@@ -115,12 +121,13 @@ std::optional<SentSnapshot> ClientLink::send_snapshot(const ServerMessage& messa
   payload.clear();
   write_server_message(message, payload);
   payload.insert(payload.end(), snapshot.begin(), snapshot.end());
-  const ShardLayout layout =
-      payload.size() <= get_max_unsplit_size(get_datagram_size())
-          ? ShardLayout{payload.size()}
-          : ShardLayout::plan(payload.size(), get_max_shard_size(get_datagram_size()));
-  if (!layout.is_valid()) {
-    return std::nullopt;
+  ShardLayout layout = plan_shards(payload.size(), get_datagram_size());
+  if (!layout.is_valid()) [[unlikely]] {
+    // Only the path's MTU limits the size of a view. A short queue may be temporary.
+    layout = plan_shards(payload.size(), path_mtu_.get_datagram_size());
+    if (!layout.is_valid()) {
+      return std::nullopt;
+    }
   }
   transfer_ = {.layout = layout,
                .first_number = cipher_.get_next_number(),

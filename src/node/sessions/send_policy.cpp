@@ -133,11 +133,15 @@ void SendPolicy::set_baseline(std::optional<Tick> tick) {
 }
 
 void SendPolicy::reset_sent_tick() {
+  reset_pacing();
+  backlog_.reset();
+}
+
+void SendPolicy::reset_pacing() {
   sent_tick_.reset();
   recovery_tick_.reset();
   deficit_ = 0;
   chain_.clear();
-  backlog_.reset();
 }
 
 SendPlan SendPolicy::plan_tick(const TickHistory& history, const LinkState& link,
@@ -192,15 +196,20 @@ EventPlan SendPolicy::plan_final_events(const LinkState& link) {
 void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link,
                                Tick scheduled_tick, SendPlan& plan) {
   const Tick tick = context_.match.get_tick();
-  if (sent_tick_ == tick || baseline_ >= tick || link.flow == LinkFlow::kDown ||
-      context_.unselected_tick == tick) {
+  if (sent_tick_ == tick || baseline_ >= tick || context_.unselected_tick == tick) {
+    return;
+  }
+  if (link.flow == LinkFlow::kDown) {
+    // The transfer may be waiting in a long queue, while the history moves on.
+    plan_backlog(history, link, plan);
     return;
   }
   if (std::exchange(max_shard_size_, link.max_shard_size) > link.max_shard_size) {
     shrink_tick_ = tick;
     if (!has_had_baseline_) {
-      // The first view did not fit the path. Its bytes must not delay the next attempt.
-      reset_sent_tick();
+      // The first view may not fit the path, so its bytes must not delay the next attempt. The
+      // backlog stays, because a transfer in progress continues and may succeed.
+      reset_pacing();
     }
   }
   if (link.shard_loss_rate > kOverflowLossRate) {
@@ -333,7 +342,7 @@ bool SendPolicy::plan_backlog(const TickHistory& history, const LinkState& link,
     return false;
   }
   limited_tick_ = tick;
-  if (!link.has_queue) {
+  if (!link.has_queue && link.flow != LinkFlow::kDown) {
     plan.backlog_loss_rate =
         static_cast<float>(get_parity_loss_rate(link, SnapshotKind::kDeferred));
   }

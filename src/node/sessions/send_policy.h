@@ -50,6 +50,8 @@ class SendPolicy {
   [[nodiscard]] LinkStatus get_link_status(const LinkState& link) const;
 
  private:
+  // Forgets the snapshots in flight and their bytes, so that they do not delay the next one.
+  void reset_pacing();
   void plan_snapshot(const TickHistory& history, const LinkState& link, Tick scheduled_tick,
                      SendPlan& plan);
   // Starts, continues or ends the backlog. Returns false if there is none.
