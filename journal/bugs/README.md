@@ -321,3 +321,4 @@
 - [A worker fell seconds behind beside workers with room](cooldown-blocks-overload-handover.md)
 - [A short queue disconnected playing clients with `view_too_large`](short-queue-limits-view-size.md)
 - [The backlog of a long first transfer was discarded](backlog-discarded.md)
+- [A match stayed on a primary to which its clients had no route](second-lost-route.md)

@@ -10,6 +10,7 @@ had marked as slow, even right after its own pause.
 
 **Fix.** A worker whose snapshots reach some client moves such a match once, and only to a healthy worker with room. A pause excuses late releases for 500 ms.
 
-**Cost.** If the successor then loses most of its traffic to the same clients, but not all, the match stays there.
+**Cost.** If the successor then loses the snapshots to the same clients, but not its small datagrams, the match stays there. If it loses all,
+[the match moves again](second-lost-route.md).
 
 **Tests.** `MatchWhoseClientsHearNoReplicaMovesOnce`, `PauseOfASlowWorkerAndItsStandbysStartsNoHandover`.

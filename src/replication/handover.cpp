@@ -85,7 +85,8 @@ StandbyObservation Handover::observe_standby(const ReplicationStream& stream, Ti
           .random_bits = stream.get_id() + state_.config.term};
 }
 
-OutcomeObservation Handover::observe_outcome(TimePoint now) {
+OutcomeObservation Handover::observe_outcome(std::span<const StandbyObservation> standbys,
+                                             TimePoint now) {
   const LogPosition last = state_.log.get_last_position();
   const Duration timeout = state_.options.failure_timeout;
   // A successor would wait for its game too.
@@ -107,6 +108,8 @@ OutcomeObservation Handover::observe_outcome(TimePoint now) {
   // Without clients, a degraded machine harms nobody.
   const bool counts_machine = (state_.rank.is_slow || state_.host.has_slow_probes()) &&
                               state_.host.get_connectivity().has_sessions;
+  const bool has_other_route = std::ranges::any_of(
+      standbys, [](const StandbyObservation& standby) { return standby.health.has_client_route; });
   return {.release_delay = std::max(release_delay_, now - timed_tick_time_),
           .stall_timeout = kStallTimeoutFactor * timeout,
           .counts_probes = now >= probe_grace_end_ && !last.is_final,
@@ -117,6 +120,7 @@ OutcomeObservation Handover::observe_outcome(TimePoint now) {
           .reaches_clients = state_.host.get_snapshot_acknowledgement_time() > now - 2 * timeout,
           .is_behind =
               state_.rank.is_behind || now < state_.pause_detector.get_grace_end() + kProbeGrace,
+          .has_lost_route = has_other_route && !state_.host.reaches_most_clients(),
           .has_just_moved = now < move_cooldown_end_};
 }
 
@@ -152,7 +156,7 @@ MovePlan Handover::update_plan(TimePoint now) {
   }
   const std::span standbys(observations.data(), count);
   OutcomeMonitor& monitor = state_.outcome_monitor;
-  monitor.record_attribution(attribute_outcome(observe_outcome(now), standbys), now);
+  monitor.record_attribution(attribute_outcome(observe_outcome(standbys, now), standbys), now);
   // The first frame carries the eviction after a crash.
   if (const LogPosition last = state_.log.get_last_position();
       last.tick == inherited_tick_ && !last.is_final && !state_.is_diverged &&

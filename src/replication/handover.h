@@ -31,7 +31,7 @@ class Handover {
  private:
   [[nodiscard]] StandbyObservation observe_standby(const ReplicationStream& stream,
                                                    TimePoint now) const;
-  OutcomeObservation observe_outcome(TimePoint now);
+  OutcomeObservation observe_outcome(std::span<const StandbyObservation> standbys, TimePoint now);
   std::optional<HandoverReason> poll_fault(TimePoint now);
   MovePlan update_plan(TimePoint now);
   [[nodiscard]] bool is_optional() const { return reason_ == HandoverReason::kHighLoad; }

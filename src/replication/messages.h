@@ -63,6 +63,7 @@ struct StandbyHealth {
   bool is_lagging = false;           // In simulation or on disk.
   bool has_slow_disk = false;        // The cause of `is_lagging`.
   std::uint8_t probing_percent = 0;  // Of the clients, which probe it for lack of snapshots.
+  bool has_client_route = false;     // Clients probe it, and most receive its replies.
   bool is_missing_clients = false;   // It could not send to every client at once.
   bool has_slow_probes = false;      // See ReplicaHost.
   bool has_learner = false;          // It is taking over, and prepares a standby of its own.
@@ -70,7 +71,7 @@ struct StandbyHealth {
 
   TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, is_catching_up, has_load_failed,
                   first_event, is_draining, is_lagging, has_slow_disk, probing_percent,
-                  is_missing_clients, has_slow_probes, has_learner, rank)
+                  has_client_route, is_missing_clients, has_slow_probes, has_learner, rank)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.

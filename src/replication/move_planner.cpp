@@ -70,7 +70,8 @@ Attribution attribute_outcome(const OutcomeObservation& outcome,
   }
   // The worker's own network works, so the cause is probably at the clients or in a CPU. That
   // justifies one move, to a healthy worker with room.
-  if (outcome.reaches_clients && !outcome.has_local_queue && !(has_one_standby && is_late) &&
+  if (outcome.reaches_clients && !outcome.has_lost_route && !outcome.has_local_queue &&
+      !(has_one_standby && is_late) &&
       (outcome.has_just_moved || std::ranges::all_of(standbys, is_degraded_or_full))) {
     return {};
   }
@@ -107,7 +108,7 @@ MovePlan plan_move(const MoveInput& input) {
   }
   const HandoverReason reason = *plan.reason;
   const bool is_requested = input.request && input.request->reason == reason;
-  std::tuple<bool, bool, bool, bool, bool, bool, std::uint64_t> lowest_rank;
+  std::tuple<bool, bool, bool, bool, bool, bool, bool, std::uint64_t> lowest_rank;
   for (const StandbyObservation& standby : input.standbys) {
     const StandbyHealth& health = standby.health;
     // Another standby may replace the requested successor, which a congested link may not reach.
@@ -119,8 +120,8 @@ MovePlan plan_move(const MoveInput& input) {
     plan.allows_takeover =
         reason == HandoverReason::kClientsUnreachable || reason == HandoverReason::kSlowMachine;
     const std::tuple rank(is_alternative, get_probing_percent(standby) <= kMajorityPercent,
-                          health.is_draining, standby.lacks_history, health.rank.is_degraded(),
-                          health.is_missing_clients,
+                          !health.has_client_route, health.is_draining, standby.lacks_history,
+                          health.rank.is_degraded(), health.is_missing_clients,
                           health.rank.load_permille + standby.random_bits % kLoadSpreadPermille);
     if (standby.is_responsive && (plan.successor_id == 0 || rank < lowest_rank)) {
       plan.successor_id = standby.id;

@@ -37,6 +37,7 @@ struct OutcomeObservation {
   bool receives_clients = true;  // Of any match on the worker.
   bool reaches_clients = false;  // Some of those acknowledge its snapshots.
   bool is_behind = false;        // See StandbyRank. Also true after a pause of the worker.
+  bool has_lost_route = false;   // Most clients of this match receive a standby, but not it.
   bool has_just_moved = false;   // The last primary handed over because its clients were probing.
 };
 

@@ -142,6 +142,9 @@ class ReplicaHost {
   virtual TimePoint get_client_receive_time() { return TimePoint::max(); }
   // When a client of any match last acknowledged a new snapshot to the worker.
   virtual TimePoint get_snapshot_acknowledgement_time() { return TimePoint::min(); }
+  // True if most clients of this match receive this replica's datagrams, and it their reports. A
+  // standby finds that out only while they probe it.
+  virtual bool reaches_most_clients() { return false; }
   virtual Connectivity get_connectivity() { return {}; }
   // True while this worker starts the processes of replacement standbys, which can delay its
   // frames.

@@ -166,20 +166,22 @@ AckMessage Standby::make_ack(Term term, TimePoint now) {
           .last_tick = last_tick,
           .simulated_tick = state_.simulated_tick,
           .durable_tick = state_.durable_tick,
-          .health = {.is_diverged = state_.is_diverged && !state_.awaits_full_state,
-                     .diverged_tick = state_.awaits_full_state ? state_.simulated_tick + 1 : 0,
-                     .is_game_outdated = state_.is_game_outdated,
-                     .is_catching_up = catch_up_.is_catching_up(),
-                     .has_load_failed = state_.has_load_failed,
-                     .first_event = state_.first_event,
-                     .is_draining = state_.is_draining,
-                     .is_lagging = catch_up_.is_lagging() || has_slow_disk,
-                     .has_slow_disk = has_slow_disk,
-                     .probing_percent = state_.probing_percent,
-                     .is_missing_clients = state_.is_missing_clients,
-                     .has_slow_probes = state_.host.has_slow_probes(),
-                     .has_learner = learners_.size() > 0,
-                     .rank = state_.rank}};
+          .health = {
+              .is_diverged = state_.is_diverged && !state_.awaits_full_state,
+              .diverged_tick = state_.awaits_full_state ? state_.simulated_tick + 1 : 0,
+              .is_game_outdated = state_.is_game_outdated,
+              .is_catching_up = catch_up_.is_catching_up(),
+              .has_load_failed = state_.has_load_failed,
+              .first_event = state_.first_event,
+              .is_draining = state_.is_draining,
+              .is_lagging = catch_up_.is_lagging() || has_slow_disk,
+              .has_slow_disk = has_slow_disk,
+              .probing_percent = state_.probing_percent,
+              .has_client_route = state_.probing_percent > 0 && state_.host.reaches_most_clients(),
+              .is_missing_clients = state_.is_missing_clients,
+              .has_slow_probes = state_.host.has_slow_probes(),
+              .has_learner = learners_.size() > 0,
+              .rank = state_.rank}};
 }
 
 // A report acknowledges frames, so it is sent only in a term whose primary this standby has heard.

@@ -146,6 +146,24 @@ TEST_F(BusyClusterTest, MatchWhoseClientsHearNoReplicaMovesOnce) {
   EXPECT_THAT(count_views(1s), Each(Ge(20U)));
 }
 
+TEST_F(BusyClusterTest, MatchMovesEachTimeThatItsClientsLoseTheRouteToThePrimary) {
+  ASSERT_NO_FATAL_FAILURE(start_matches(3, {}, 6, 4));
+  for (const bool blocks_uplink : {true, true, false, false}) {
+    const Address primary =
+        call<MatchStatus>(GetMatchRequest{"match-0"}).summary.primary.worker.client_address;
+    for (SimulatedClient& player : players | std::views::take(4)) {
+      player.block_route(primary, blocks_uplink);
+    }
+    cluster->run_for(1200ms);
+    EXPECT_THAT(count_views(1s), Each(Ge(55U)));
+    for (SimulatedClient& player : players) {
+      player.block_route(std::nullopt);
+    }
+    cluster->run_for(3s);
+  }
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 4);
+}
+
 TEST_F(BusyClusterTest, PauseOfASlowWorkerAndItsStandbysStartsNoHandover) {
   ASSERT_NO_FATAL_FAILURE(start_matches(3, kFullMatchCosts, 12, 4));
   cluster->get_node(0).set_conditions({.is_paused = true});

@@ -88,6 +88,13 @@ TEST_F(MovePlannerTest, WorkerThatReachesClientsMovesAMatchOnceAndOnlyToAHealthy
   EXPECT_EQ(get_attribution(), std::pair(Suspect::kPrimary, false));
 }
 
+TEST_F(MovePlannerTest, LostRouteMovesAMatchAgainAndAlsoToADegradedMachine) {
+  standbys[1].health.probing_percent = 60;
+  standbys[0].health.rank.is_slow = standbys[1].health.rank.is_slow = true;
+  outcome.reaches_clients = outcome.has_just_moved = outcome.has_lost_route = true;
+  EXPECT_EQ(get_attribution(), std::pair(Suspect::kPrimary, false));
+}
+
 TEST_F(MovePlannerTest, SlowStandbyIsASuspectOnlyIfItIsTheOnlyOne) {
   outcome.release_delay = 60ms;
   standbys[0].health.rank.is_slow = true;

@@ -30,6 +30,11 @@ class SimulatedClient {
   void set_link(const LinkOptions& options) {
     link_.emplace(options, /*seed=*/1, cluster_.get_time());
   }
+  // Drops the datagrams from `server`, and also those to it if `blocks_uplink`.
+  void block_route(std::optional<Address> server, bool blocks_uplink = false) {
+    blocked_source_ = server;
+    blocked_destination_ = blocks_uplink ? server : std::nullopt;
+  }
   Client& get_client() { return client_; }
   [[nodiscard]] const std::vector<Event>& get_events() const { return events_; }
 
@@ -42,6 +47,9 @@ class SimulatedClient {
   void run_frame() {
     const TimePoint now = cluster_.get_time();
     socket_->receive_datagrams([&](const Address& source, ByteSpan datagram, TimePoint /*time*/) {
+      if (source == blocked_source_) {
+        return;
+      }
       link_ ? link_->push_downlink(source, datagram, now)
             : void(client_.handle_datagram(source, datagram, now));
     });
@@ -52,6 +60,9 @@ class SimulatedClient {
            client_.submit_input(input_source_(), now).is_ok()) {
     }
     while (const auto datagram = client_.poll_datagram(now)) {
+      if (datagram->destination == blocked_destination_) {
+        continue;
+      }
       link_ ? link_->push_uplink(datagram->destination, datagram->payload, now)
             : socket_->send_datagram(datagram->destination, datagram->payload);
     }
@@ -69,6 +80,8 @@ class SimulatedClient {
   Client client_;
   Timer timer_;
   std::optional<LinkModel> link_;
+  std::optional<Address> blocked_source_;
+  std::optional<Address> blocked_destination_;
   std::function<Input()> input_source_;
   std::vector<Event> events_;
 };

@@ -317,6 +317,10 @@ bool HostedMatch::is_abandoned() {
          is_match_unused(runner_->get_match(), runner_->get_tick());
 }
 
+bool HostedMatch::reaches_most_clients() {
+  return runner_ && runner_->get_sessions().reaches_most_clients(worker_.get_now());
+}
+
 Connectivity HostedMatch::get_connectivity() {
   return {.snapshot_time = worker_.snapshot_time,
           .has_sessions = count_replicated_sessions() > 0,

@@ -126,6 +126,7 @@ class HostedMatch final : private WorkerReplicaHost {
   void report_proposal(const MatchConfig& proposal, std::string_view detail) override;
   Term get_last_frame_term() override;
   bool is_abandoned() override;
+  bool reaches_most_clients() override;
   Connectivity get_connectivity() override;
 
   void start_active_stage(LoadedMatch loaded, std::unique_ptr<GameInstance> started_game = nullptr);

@@ -309,6 +309,10 @@ bool MatchSessions::is_missing_clients(TimePoint now) const {
   return implementation_->table.is_missing_clients(now);
 }
 
+bool MatchSessions::reaches_most_clients(TimePoint now) const {
+  return implementation_->table.reaches_most_clients(now);
+}
+
 EventSequence MatchSessions::find_acknowledged_end() const {
   return implementation_->table.find_acknowledged_end(TimePoint::min());
 }

@@ -97,6 +97,9 @@ class MatchSessions {
   // Standby: true if this replica has no validated address for some connected client, or has heard
   // no client for longer than their keep-alive interval.
   [[nodiscard]] bool is_missing_clients(TimePoint now) const;
+  // A standby reaches a client that has just reported one of its replies. A primary reaches a
+  // client until a report is overdue.
+  [[nodiscard]] bool reaches_most_clients(TimePoint now) const;
   // Primary: has no value for a seat without a session.
   [[nodiscard]] std::optional<PlayerLink> describe_link(PlayerIndex player, TimePoint now) const;
   [[nodiscard]] std::size_t get_session_count() const;

@@ -107,6 +107,7 @@ class alignas(kCacheLineBytes) Session {
   [[nodiscard]] Duration get_round_trip_time() const {
     return link_.get_estimator().get_round_trip_time();
   }
+  [[nodiscard]] const LinkEstimator& get_estimator() const { return link_.get_estimator(); }
   [[nodiscard]] PlayerLink describe_link(TimePoint now) const;
   [[nodiscard]] std::size_t get_datagram_size_index() const {
     return link_.get_path_mtu().get_size_index();

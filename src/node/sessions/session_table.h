@@ -31,6 +31,7 @@ class SessionTable {
   void fill_frame(Frame& frame, TimePoint now);
   [[nodiscard]] double get_probing_share(TimePoint now) const;
   [[nodiscard]] bool is_missing_clients(TimePoint now) const;
+  [[nodiscard]] bool reaches_most_clients(TimePoint now) const;
   // Ignores the sessions whose last datagram arrived before `min_receive_time`.
   [[nodiscard]] EventSequence find_acknowledged_end(TimePoint min_receive_time) const;
   // Call after every tick.

@@ -19,6 +19,23 @@ bool SessionTable::is_missing_clients(TimePoint now) const {
   return now - last_receive_time.value_or(now) > kMaxKeepAliveSilence;
 }
 
+bool SessionTable::reaches_most_clients(TimePoint now) const {
+  std::size_t count = 0;
+  std::size_t reached_count = 0;
+  for (std::size_t player = 0; player < sessions_.size(); ++player) {
+    if (is_connected(player)) {
+      const LinkEstimator& estimator = sessions_[player]->get_estimator();
+      // The report of a reply takes a round trip, and waits for the client's next probe.
+      const bool is_reached = context_.is_primary()
+                                  ? estimator.get_state(now).silence < kRecentTime
+                                  : estimator.get_reported_send_time() > now - 2 * kRecentTime;
+      ++count;
+      reached_count += is_reached ? 1 : 0;
+    }
+  }
+  return 2 * reached_count > count;
+}
+
 // Each player counts once, even with a session and a waiting join.
 double SessionTable::get_probing_share(TimePoint now) const {
   if (waiting_joins_.empty() && context_.last_probe_time <= now - kRecentTime) {

@@ -78,6 +78,10 @@ class LinkEstimator {
   [[nodiscard]] LinkState get_state(TimePoint now, Duration report_delay = {}) const;
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
   [[nodiscard]] PacketNumber get_reported_packet() const { return newest_reported_; }
+  // Returns when the newest reported datagram was sent, or nullopt if there has been no report.
+  [[nodiscard]] std::optional<TimePoint> get_reported_send_time() const {
+    return previous_report_ ? std::optional(previous_send_time_) : std::nullopt;
+  }
   [[nodiscard]] double get_shard_loss_rate() const { return shard_loss_rate_; }
 
  private:
