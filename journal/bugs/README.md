@@ -322,3 +322,4 @@
 - [A short queue disconnected playing clients with `view_too_large`](short-queue-limits-view-size.md)
 - [The backlog of a long first transfer was discarded](backlog-discarded.md)
 - [A match stayed on a primary to which its clients had no route](second-lost-route.md)
+- [A request that raced a manual deletion missed recovery mode](request-races-deletion.md)

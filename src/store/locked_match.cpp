@@ -90,7 +90,7 @@ MatchLookup LockedMatch::get_lookup() const {
   match.is_unresolved &= !cluster_.hides_unresolved_matches();
   return {has_row() ? std::optional(std::move(match)) : std::nullopt,
           has_result ? merge_uploads(uploads_, row_.match.record).result : StoredResult{},
-          cluster_.is_recovering,
+          is_recovering(),
           cluster_.prune_watermark,
           row_.match.is_acknowledged && row_.is_complete && !uploads_.empty(),
           row_.is_complete};
@@ -122,7 +122,7 @@ std::vector<StoredEvent> LockedMatch::read_events(const StoreReadEvents& request
     });
     if (!is_intact || next < log.get_first_sequence() || next >= log.get_next_sequence()) {
       transaction_.fail(make_error(
-          StatusCode::kDataLoss,
+          query_is_recovering(transaction_) ? StatusCode::kUnavailable : StatusCode::kDataLoss,
           R"(the store has a missing or malformed page at or after event {} of match "{}")", next,
           request.match_id));
       break;

@@ -23,6 +23,8 @@ class LockedMatch {
                     lock_match_ids(transaction, {match_id}).at(match_id)) {}
 
   [[nodiscard]] bool has_row() const { return saved_row_.has_value(); }
+  // True if the store may lack the row that `has_row` denies.
+  [[nodiscard]] bool is_recovering() const { return cluster_.is_recovering || id_->is_recovering; }
   [[nodiscard]] const StoredMatch& get_match() const { return row_.match; }
   [[nodiscard]] MatchLookup get_lookup() const;
   std::vector<StoredEvent> read_events(const StoreReadEvents& request);

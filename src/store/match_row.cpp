@@ -37,6 +37,18 @@ void enqueue_row_query(SqlTransaction& transaction, const std::string& free_seat
       });
 }
 
+// The next flush fills `rows`.
+void enqueue_rows_of_ids(SqlTransaction& transaction, const std::set<std::string>& match_ids,
+                         const std::string& free_seat_count, std::map<RowKey, MatchRow>& rows) {
+  query_in_parts(match_ids, [&](const std::string& condition, const auto& parameters) {
+    enqueue_row_query(transaction, free_seat_count, "WHERE " + condition, parameters,
+                      [&rows](MatchRow row) {
+                        RowKey key{row.match.match_id, row.ordinal};
+                        rows.emplace(std::move(key), std::move(row));
+                      });
+  });
+}
+
 // The next flush fills `uploads`.
 void enqueue_upload_query(SqlTransaction& transaction, const std::set<std::string>& match_ids,
                           std::map<RowKey, std::vector<Upload>>& uploads) {
@@ -82,13 +94,7 @@ std::map<RowKey, MatchRow> select_rows_of_ids(SqlTransaction& transaction,
                                               const std::set<std::string>& match_ids,
                                               const std::string& free_seat_count) {
   std::map<RowKey, MatchRow> rows;
-  query_in_parts(match_ids, [&](const std::string& condition, const auto& parameters) {
-    enqueue_row_query(transaction, free_seat_count, "WHERE " + condition, parameters,
-                      [&](MatchRow row) {
-                        RowKey key{row.match.match_id, row.ordinal};
-                        rows.emplace(std::move(key), std::move(row));
-                      });
-  });
+  enqueue_rows_of_ids(transaction, match_ids, free_seat_count, rows);
   transaction.flush();
   return rows;
 }
@@ -160,6 +166,9 @@ std::map<std::string, std::shared_ptr<LockedId>> lock_match_ids(
         [&] { ids[match_id] = std::make_shared<LockedId>(); });
     match_ids.insert(match_id);
   }
+  if (match_ids.empty()) {
+    return ids;
+  }
   std::map<RowKey, std::vector<Upload>> uploads;
   enqueue_upload_query(transaction, match_ids, uploads);
   std::set<RowKey> unread_results;
@@ -170,7 +179,13 @@ std::map<std::string, std::shared_ptr<LockedId>> lock_match_ids(
           unread_results.emplace(std::move(match_id), ordinal);
         });
   });
-  for (auto& [key, row] : select_rows_of_ids(transaction, match_ids)) {
+  std::map<RowKey, MatchRow> rows;
+  enqueue_rows_of_ids(transaction, match_ids, kNoFreeSeats, rows);
+  const bool is_recovering = query_is_recovering(transaction);
+  for (const auto& [match_id, id] : ids) {
+    id->is_recovering = is_recovering;
+  }
+  for (auto& [key, row] : rows) {
     if (const auto id = ids.find(key.first); id != ids.end()) {
       const Incarnation incarnation = row.match.record.incarnation;
       id->second->uploads[incarnation] = std::move(uploads[key]);

@@ -59,6 +59,7 @@ struct LockedId {
   std::vector<MatchRow> rows;  // In the order of their ordinals.
   std::map<Incarnation, std::vector<Upload>> uploads;
   std::set<Incarnation> unread_results;  // Those in tickwire_unread_results.
+  bool is_recovering = false;            // The store's mode, read after `rows`.
 
   // The default `incarnation` is the one that owns the id.
   [[nodiscard]] std::optional<MatchRow> find_row(std::optional<Incarnation> incarnation) const;

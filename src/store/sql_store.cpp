@@ -121,7 +121,7 @@ class RequestHandler {
     TICKWIRE_RETURN_IF_ERROR(validate_report(report));
     LockedMatch match(transaction_, cluster_, request.match_id, std::nullopt);
     if (!match.has_row()) {
-      if (cluster_.is_recovering) {
+      if (match.is_recovering()) {
         return make_error(StatusCode::kUnavailable,
                           R"(the store is in recovery mode, so the id "{}" may be taken)",
                           request.match_id);

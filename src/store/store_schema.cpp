@@ -117,8 +117,10 @@ constexpr std::array kSqliteTriggers{
 void create_missing_triggers(SqlTransaction& transaction) {
   const bool is_postgresql = transaction.get_dialect() == SqlDialect::kPostgresql;
   if (!transaction
-           .execute(is_postgresql ? R"(SELECT 1 FROM pg_trigger WHERE tgname = 'tickwire_deletion'
-                                       AND tgrelid = 'tickwire_matches'::regclass)"
+           .execute(is_postgresql ? R"(SELECT 1 FROM pg_trigger
+                                       WHERE tgrelid = 'tickwire_matches'::regclass
+                                       AND tgname IN ('tickwire_deletion', 'tickwire_truncation')
+                                       HAVING count(*) = 2)"
                                   : "SELECT 1 FROM sqlite_master WHERE name = 'tickwire_deletion'")
            .empty()) {
     return;
@@ -178,6 +180,10 @@ ClusterRow read_cluster_row(SqlTransaction& transaction, const StoreIdentity& ex
   }
   return {now,      mode != kNoRecovery,       recovery_time, prune_watermark,
           store_id, mode == kAutomaticRecovery};
+}
+
+bool query_is_recovering(SqlTransaction& transaction) {
+  return !transaction.execute("SELECT 1 FROM tickwire_cluster WHERE is_recovering <> 0").empty();
 }
 
 Status create_store_schema(SqlConnection& connection, const StoreIdentity& identity,

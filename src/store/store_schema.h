@@ -41,6 +41,10 @@ inline constexpr int kAutomaticRecovery = 2;
 // Fails the transaction with kUnavailable if the store has another identity or schema version.
 ClusterRow read_cluster_row(SqlTransaction& transaction, const StoreIdentity& expected);
 
+// A manual deletion takes no lock of an id, and starts recovery mode. So a transaction that misses
+// a row must use the mode that it has read after that row. Flushes the enqueued statements.
+[[nodiscard]] bool query_is_recovering(SqlTransaction& transaction);
+
 // A new store gets `identity.store_id`, or `default_id` if that is 0. An initialized store is
 // compared with `identity`.
 Status create_store_schema(SqlConnection& connection, const StoreIdentity& identity,

@@ -112,8 +112,10 @@ TEST_F(PostgresTest, DeletionOfAMatchStartsRecoveryModeAgain) {
   // As in a store that was initialized without the triggers.
   query_first_member("DROP FUNCTION tickwire_handle_deletion CASCADE");
   ASSERT_EQ(initialize_store(options).get_message(), "");
-  query_first_member("DROP TRIGGER tickwire_deletion ON tickwire_matches");
-  ASSERT_EQ(initialize_store(options).get_message(), "");
+  for (const std::string trigger : {"tickwire_deletion", "tickwire_truncation"}) {
+    query_first_member("DROP TRIGGER " + trigger + " ON tickwire_matches");
+    ASSERT_EQ(initialize_store(options).get_message(), "");
+  }
   for (const std::string statement :
        {"DELETE FROM tickwire_matches WHERE match_id = 'm'", "TRUNCATE tickwire_matches CASCADE"}) {
     call(StoreRegisterMatch{"m", 1, running});
@@ -146,6 +148,40 @@ TEST_F(PostgresTest, PassBeforeTheCommitOfADeletionReconcilesNoNode) {
   EXPECT_THAT(state.unreconciled_nodes, testing::ElementsAre("a"));
   EXPECT_THAT(call(StoreFinishReconciliation{"a", state.recovery_time}).reconciled_nodes,
               testing::ElementsAre("a"));
+}
+
+TEST_F(PostgresTest, RequestThatRacesADeletionAnswersAsInRecoveryMode) {
+  start_store();
+  StoreConnector connector(options);
+  SqlConnection& deleter = **connector.connect();
+  // Commits the deletion while `request` waits for its first read of `table`.
+  const auto execute_during_deletion = [&](const StoreRequest& request, const std::string& table) {
+    upload_copy(ended, make_final_copy(1, 4));
+    call(StoreSetRecoveryMode{false});
+    EXPECT_TRUE(deleter.execute("BEGIN", {}).is_ok());
+    EXPECT_TRUE(deleter.execute("DELETE FROM tickwire_matches", {}).is_ok());
+    EXPECT_TRUE(deleter.execute("LOCK TABLE " + table, {}).is_ok());
+    auto response =
+        std::async(std::launch::async, [&] { return execute_store_request(options, request); });
+    EXPECT_TRUE(wait_until([&] {
+      return !(*deleter.execute("SELECT 1 FROM pg_locks WHERE NOT granted", {})).rows.empty();
+    }));
+    EXPECT_TRUE(deleter.execute("COMMIT", {}).is_ok());
+    return response.get();
+  };
+
+  const Status creation =
+      execute_during_deletion(StoreRegisterMatch{"m", 1, make_record(MatchPhase::kRunning, 8)},
+                              "tickwire_uploads")
+          .get_status();
+  EXPECT_THAT(creation.get_message(), HasSubstr("recovery mode"));
+  const auto lookup = get_typed_response<StoreGetMatch>(
+      execute_during_deletion(StoreGetMatch{"m"}, "tickwire_uploads"));
+  EXPECT_TRUE(lookup.is_ok() && !lookup->match && lookup->is_recovering);
+  const Status read =
+      execute_during_deletion(StoreReadEvents{"m"}, "tickwire_event_pages").get_status();
+  EXPECT_EQ(read.get_code(), StatusCode::kUnavailable);
+  EXPECT_THAT(read.get_message(), HasSubstr("page"));
 }
 
 TEST_F(PostgresTest, VisibleButUnreplicatedCommitConfirmsNothing) {
