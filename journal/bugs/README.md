@@ -323,3 +323,4 @@
 - [The backlog of a long first transfer was discarded](backlog-discarded.md)
 - [A match stayed on a primary to which its clients had no route](second-lost-route.md)
 - [A request that raced a manual deletion missed recovery mode](request-races-deletion.md)
+- [A deletion with a SQLite tool kept recovery mode on](sqlite-deletion-leaves-children.md)

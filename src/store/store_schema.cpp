@@ -106,23 +106,32 @@ constexpr std::array kPostgresqlTriggers{
 };
 // Other programs lack tickwire_now(). With one writer, it suffices to exceed the stored times.
 constexpr std::array kSqliteTriggers{
-    R"(CREATE TRIGGER tickwire_deletion AFTER DELETE ON tickwire_matches WHEN {1} BEGIN
+    R"(CREATE TRIGGER IF NOT EXISTS tickwire_deletion AFTER DELETE ON tickwire_matches
+       WHEN {1} BEGIN
          UPDATE tickwire_cluster SET is_recovering = coalesce(nullif(is_recovering, 0), {0}),
            recovery_time = 1 + max(recovery_time, coalesce(
              (SELECT max(max(heartbeat_time, reconciliation_time)) FROM tickwire_nodes), 0));
+       END)",
+    // Other programs ignore foreign keys by default.
+    R"(CREATE TRIGGER IF NOT EXISTS tickwire_cascade AFTER DELETE ON tickwire_matches BEGIN
+         DELETE FROM tickwire_unfinished_matches
+           WHERE match_id = old.match_id AND ordinal = old.ordinal;
+         DELETE FROM tickwire_unread_results WHERE match_id = old.match_id AND ordinal = old.ordinal;
+         DELETE FROM tickwire_event_pages WHERE match_id = old.match_id AND ordinal = old.ordinal;
+         DELETE FROM tickwire_uploads WHERE match_id = old.match_id AND ordinal = old.ordinal;
+         DELETE FROM tickwire_completions WHERE match_id = old.match_id AND ordinal = old.ordinal;
        END)",
 };
 
 // Adds the triggers to a store of this schema version that lacks them.
 void create_missing_triggers(SqlTransaction& transaction) {
   const bool is_postgresql = transaction.get_dialect() == SqlDialect::kPostgresql;
-  if (!transaction
-           .execute(is_postgresql ? R"(SELECT 1 FROM pg_trigger
-                                       WHERE tgrelid = 'tickwire_matches'::regclass
-                                       AND tgname IN ('tickwire_deletion', 'tickwire_truncation')
-                                       HAVING count(*) = 2)"
-                                  : "SELECT 1 FROM sqlite_master WHERE name = 'tickwire_deletion'")
-           .empty()) {
+  if (is_postgresql && !transaction
+                            .execute(R"(SELECT 1 FROM pg_trigger
+                                        WHERE tgrelid = 'tickwire_matches'::regclass
+                                          AND tgname IN ('tickwire_deletion', 'tickwire_truncation')
+                                        HAVING count(*) = 2)")
+                            .empty()) {
     return;
   }
   using Statements = std::span<const char* const>;

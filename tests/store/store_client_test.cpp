@@ -3,6 +3,7 @@
 #include <future>
 
 #include "local_cluster/port_reservation.h"
+#include "runtime/sql/store_connector.h"
 #include "runtime/system/fault_injector.h"
 #include "store/memory_store.h"
 #include "store/store_fixture.h"
@@ -87,6 +88,30 @@ TEST_F(StoreClientTest, InjectedFaultsDropTheRequestOrOnlyItsResponse) {
   EXPECT_FALSE(is_stored_despite({.blocks_store = true}));
   EXPECT_FALSE(is_stored_despite({.blocks_cluster_output = true}));
   EXPECT_TRUE(is_stored_despite({.blocks_cluster_input = true}));
+}
+
+class SqliteStoreTest : public StoreTest {
+ protected:
+  Result<StoreResponse> execute(const StoreRequest& request) override {
+    return execute_store_request(options, request);
+  }
+
+  const StoreOptions options{"sqlite:" + (get_path() / "store").string()};
+};
+
+TEST_F(SqliteStoreTest, MatchesThatWereDeletedWithoutForeignKeysCanBeReportedAgain) {
+  call(StoreRegisterMatch{"running", 1, running});
+  upload_copy(ended, make_final_copy(1, 4));
+  StoreConnector connector(options);
+  SqlConnection& deleter = **connector.connect();
+  ASSERT_TRUE(deleter.execute("PRAGMA foreign_keys = OFF", {}).is_ok());
+  ASSERT_TRUE(deleter.execute("DELETE FROM tickwire_matches", {}).is_ok());
+  EXPECT_TRUE(call(StoreGetState()).is_recovering);
+  EXPECT_TRUE(deleter.execute("PRAGMA foreign_key_check", {})->rows.empty());
+
+  EXPECT_TRUE(report_match({"running", 1, running}).has_row);
+  EXPECT_EQ(upload_copy(ended, make_final_copy(1, 4)), 4U);
+  EXPECT_EQ(read_payloads().size(), 4U);
 }
 
 TEST(MemoryStoreTest, RestoresBackupsAndRefusesWritesWhileFull) {
