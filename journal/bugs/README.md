@@ -324,3 +324,4 @@
 - [A match stayed on a primary to which its clients had no route](second-lost-route.md)
 - [A request that raced a manual deletion missed recovery mode](request-races-deletion.md)
 - [A deletion with a SQLite tool kept recovery mode on](sqlite-deletion-leaves-children.md)
+- [With over 64 snapshots in flight, chained snapshots were undecodable](long-chain-stale-baseline.md)

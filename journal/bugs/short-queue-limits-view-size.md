@@ -8,7 +8,7 @@ a temporary state of the link lowered the limit of a view from over 1.2 MB to 75
 
 **Fix.** Such a snapshot is split at the path's MTU. In the same case, 0 of 6 sessions end.
 
-**Limit.** A queue that never holds a full datagram (5 ms at 1 Mbit/s) still ends the session if the view exceeds 759 kB. No such
-snapshot could pass it.
+**Limit.** In a simulation, such a view still ended the session behind a queue of at most 1,250 bytes, and once of 2,500 bytes.
+With a queue of up to 5 kB, it often did not arrive within 30 s.
 
 **Test.** `LargeWorldTest.ViewThatExceedsTheShardLimitOfSmallDatagramsDoesNotEndTheSession`.

@@ -55,5 +55,14 @@ TEST(SnapshotChainTest, ClientWithoutABaselineKeepsOnlyTheChainOfAFullSnapshot) 
   EXPECT_THAT(list_ticks(chain), IsEmpty());
 }
 
+TEST(SnapshotChainTest, LastEntryOfALongChainIsTheNewestSnapshot) {
+  SnapshotChain chain;
+  for (Tick tick = 1; tick <= 1000; ++tick) {
+    chain.add_snapshot({.tick = tick, .baseline = tick - 1, .last_packet = tick});
+    ASSERT_EQ(chain.get_entries().back().tick, tick);
+  }
+  EXPECT_LT(chain.get_entries().size(), 500U);
+}
+
 }  // namespace
 }  // namespace tickwire

@@ -328,6 +328,16 @@ TEST(SnapshotPacingTest, ChainedSnapshotsDoNotEvictTheAcknowledgedViews) {
   EXPECT_GE(measure_snapshot_rate(cluster, client), 40);
 }
 
+TEST(SnapshotPacingTest, RoundTripOfOver128TicksLeavesEverySnapshotDecodable) {
+  MatchSpec spec = make_spec(20);
+  spec.tick_rate = kMaxTickRate;
+  SessionCluster cluster(spec, 1);
+  SessionClient& client = cluster.add_client("alice", make_clean_link(1100));
+  cluster.run_for(25s);
+  EXPECT_GT(client.views.size(), 2000U);
+  EXPECT_EQ(client.undecodable_count, 0U);
+}
+
 TEST(SnapshotPacingTest, QueueThatHoldsNoFullDatagramGetsSmallShards) {
   SessionCluster cluster(make_spec(kBallCount), 1);
   SessionClient& client = cluster.add_client("alice", {.downlink_kbit_s = 300, .queue_ms = 30});
