@@ -12,6 +12,10 @@ probes extended its cooldown without end. A probe shows only that a client lacks
 primary's own reports are overdue meanwhile, the rule does not apply. Clients with an outage of their own report nobody, and those on a link that passes
 only small datagrams report both.
 
+The replies must be reported on time. A first version took any recent report, and moved a match 15 times in five periods of 7 s on a downlink of 4 kbit/s, which
+dropped the primary's datagrams and passed some replies. It now moves twice, and once without this exception (simulated).
+
 **Rejected.** Ending the cooldown once the clients have acknowledged the new primary's snapshots. Each further outage of their own would move the match.
 
-**Tests.** `BusyClusterTest.MatchMovesEachTimeThatItsClientsLoseTheRouteToThePrimary`, `MovePlannerTest.LostRouteMovesAMatchAgainAndAlsoToADegradedMachine`.
+**Tests.** `BusyClusterTest.MatchMovesEachTimeThatItsClientsLoseTheRouteToThePrimary`, `DistantClientsOnLossyLinksResumeAfterEachLostRoute`,
+`DownlinkThatPassesOnlySomeRepliesOfStandbysMovesAMatchRarely`, `MovePlannerTest.LostRouteMovesAMatchAgainAndAlsoToADegradedMachine`.

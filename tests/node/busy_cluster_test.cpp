@@ -59,6 +59,21 @@ class BusyClusterTest : public ClusterTest {
     cluster->get_node(0).set_conditions({});
   }
 
+  // For the four players of "match-0".
+  void block_route_to_first_primary(bool blocks_uplink) {
+    const Address primary =
+        call<MatchStatus>(GetMatchRequest{"match-0"}).summary.primary.worker.client_address;
+    for (SimulatedClient& player : players | std::views::take(4)) {
+      player.block_route(primary, blocks_uplink);
+    }
+  }
+
+  void restore_routes() {
+    for (SimulatedClient& player : players) {
+      player.block_route(std::nullopt);
+    }
+  }
+
   // Each node loses half of 1.5 s, in stalls with a mean of 60 ms.
   void stall_all_nodes() {
     Random random(1);
@@ -149,19 +164,41 @@ TEST_F(BusyClusterTest, MatchWhoseClientsHearNoReplicaMovesOnce) {
 TEST_F(BusyClusterTest, MatchMovesEachTimeThatItsClientsLoseTheRouteToThePrimary) {
   ASSERT_NO_FATAL_FAILURE(start_matches(3, {}, 6, 4));
   for (const bool blocks_uplink : {true, true, false, false}) {
-    const Address primary =
-        call<MatchStatus>(GetMatchRequest{"match-0"}).summary.primary.worker.client_address;
-    for (SimulatedClient& player : players | std::views::take(4)) {
-      player.block_route(primary, blocks_uplink);
-    }
+    block_route_to_first_primary(blocks_uplink);
     cluster->run_for(1200ms);
     EXPECT_THAT(count_views(1s), Each(Ge(55U)));
-    for (SimulatedClient& player : players) {
-      player.block_route(std::nullopt);
-    }
+    restore_routes();
     cluster->run_for(3s);
   }
   EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 4);
+}
+
+TEST_F(BusyClusterTest, DistantClientsOnLossyLinksResumeAfterEachLostRoute) {
+  ASSERT_NO_FATAL_FAILURE(start_matches(3, {}, 6, 4));
+  for (SimulatedClient& player : players | std::views::take(4)) {
+    player.set_link({.rtt_ms = 200, .loss_percent = 10});
+  }
+  for (const bool blocks_uplink : {true, true, false, false}) {
+    cluster->run_for(3s);
+    block_route_to_first_primary(blocks_uplink);
+    cluster->run_for(2s);
+    EXPECT_THAT(count_views(1s), Each(Ge(20U)));
+    restore_routes();
+  }
+}
+
+TEST_F(BusyClusterTest, DownlinkThatPassesOnlySomeRepliesOfStandbysMovesAMatchRarely) {
+  ASSERT_NO_FATAL_FAILURE(start_matches(3, {}, 6, 2));
+  for (int outage = 0; outage < 5; ++outage) {
+    for (const auto& [downlink_kbit_s, duration] : {std::pair(4.0, 7s), {10000.0, 2s}}) {
+      for (SimulatedClient& player : players | std::views::take(2)) {
+        player.set_link(
+            {.rtt_ms = 20, .loss_percent = 5, .downlink_kbit_s = downlink_kbit_s, .queue_ms = 300});
+      }
+      cluster->run_for(duration);
+    }
+  }
+  EXPECT_LT(count_events(NodeEventKind::kPrimaryChanged), 5);
 }
 
 TEST_F(BusyClusterTest, PauseOfASlowWorkerAndItsStandbysStartsNoHandover) {

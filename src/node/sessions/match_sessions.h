@@ -97,7 +97,7 @@ class MatchSessions {
   // Standby: true if this replica has no validated address for some connected client, or has heard
   // no client for longer than their keep-alive interval.
   [[nodiscard]] bool is_missing_clients(TimePoint now) const;
-  // A standby reaches a client that has just reported one of its replies. A primary reaches a
+  // A standby reaches a client that reports its replies on time. A primary reaches a
   // client until a report is overdue.
   [[nodiscard]] bool reaches_most_clients(TimePoint now) const;
   // Primary: has no value for a seat without a session.

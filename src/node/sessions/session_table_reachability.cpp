@@ -25,10 +25,13 @@ bool SessionTable::reaches_most_clients(TimePoint now) const {
   for (std::size_t player = 0; player < sessions_.size(); ++player) {
     if (is_connected(player)) {
       const LinkEstimator& estimator = sessions_[player]->get_estimator();
-      // The report of a reply takes a round trip, and waits for the client's next probe.
+      const Duration silence = estimator.get_state(now).silence;
+      // The report of a reply takes a round trip, and waits for the client's next probe. A full
+      // link also passes some replies, while it drops the primary's larger datagrams.
       const bool is_reached = context_.is_primary()
-                                  ? estimator.get_state(now).silence < kRecentTime
-                                  : estimator.get_reported_send_time() > now - 2 * kRecentTime;
+                                  ? silence < kRecentTime
+                                  : silence < kRecentTime / 2 &&
+                                        estimator.get_reported_send_time() > now - 2 * kRecentTime;
       ++count;
       reached_count += is_reached ? 1 : 0;
     }
