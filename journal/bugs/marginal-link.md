@@ -36,4 +36,16 @@ forced snapshots of 5 to 9 kB into a queue of 500 ms. A drop that lasts a second
 Starting the backlog after any snapshot that takes 250 ms gained nothing, and deltas of one shard made it worse. The worst seed still has
 no view for 13 s: once a full snapshot is needed, it takes 2 s, can fail, and leaves a backlog that such a link barely reduces.
 
-**Test.** `SnapshotPacingKnownIssueTest.LossyLinkThatBarelyCarriesTheChangesGetsViews`.
+That rule at first applied below 75% of the long-term rate, which [a review](../test-changes/codec-and-pacing.md) found to harm a smaller drop.
+It now applies below 40% (`SendBudgetTest.LongTermRateFollowsADropToHalfGradually`). Simulated seeds within 1,500 ms, after a drop to
+115 kbit/s. The share was chosen with other seeds, and no other was tried:
+
+| Rate before the drop | Seeds | 9f4e6aed | Below 75% | **Below 40%** |
+| --- | --- | --- | --- | --- |
+| 160 kbit/s | 200 | | 52 | 52 |
+| 230 kbit/s | 400 | 206 | 160 | 179 |
+| 300 kbit/s | 200 | | 85 | 111 |
+| 450 kbit/s | 200 | | 121 | 123 |
+| A fast link | 400 | 71 | 191 | 192 |
+
+**Tests.** `LossyLinkThatBarelyCarriesTheChangesGetsViews` and `ThinLinkThatBecomesTooSlowGetsViews`, in `SnapshotPacingKnownIssueTest`.

@@ -72,6 +72,20 @@ TEST(SendBudgetTest, LongTermRateOutlastsOnlyADropOfUpToOneSecond) {
   EXPECT_LE(measure_long_term_rate(kLowRate, 1), kLowRate);
 }
 
+TEST(SendBudgetTest, LongTermRateFollowsADropToHalfGradually) {
+  SendBudget budget;
+  LinkEstimator estimator;
+  constexpr double kHalfRate = SendBudget::kInitialRate / 2;
+  for (int index = 0; index < 111; ++index) {
+    const double burst_rate = index < 100 ? SendBudget::kInitialRate : kHalfRate;
+    budget.handle_sample({.duration = 100ms, .burst_rate = burst_rate, .has_truncation = true},
+                         estimator);
+  }
+  LinkState state;
+  budget.fill_state(state, {});
+  EXPECT_GT(state.long_term_rate, 1.5 * kHalfRate);
+}
+
 TEST(SendBudgetTest, LossOnALinkThatPassesBurstsFasterIsNoOverflow) {
   SendBudget budget;
   LinkEstimator estimator;

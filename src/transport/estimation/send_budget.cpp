@@ -43,8 +43,9 @@ constexpr double kMinGrowth = 0.02;
 constexpr double kMaxGrowth = 0.25;
 constexpr double kGrowthAcceleration = 1.4;
 constexpr double kGrowthAboveBurstRate = 0.005;
-// A rate that stays below this share of the long-term rate for this long replaces it.
-constexpr double kDropShare = 0.75;
+// A rate that stays below this share of the long-term rate for this long replaces it. After a
+// smaller drop, that raises the view lag; journal/bugs/marginal-link.md has the figures.
+constexpr double kDropShare = 0.4;
 constexpr Duration kMaxDropDuration = 1s;
 
 // True if less than `min_share` arrived, and the burst rate does not rule out a full queue.
