@@ -96,5 +96,5 @@ fitted, versioned and sent, and their generations would describe objects outside
 The half is at about twice its roofline, and flat: only the direct records take over 20 us. Those are within a third of the fastest loop above, so a
 large gain needs fewer records, not a faster coder. In the arena about one record in 30 has several pieces, and each costs a mispredicted branch.
 
-Two tests of the snapshot pacing passed for only about half of their link's seeds, before and after these changes, so any change of a
-snapshot's size could fail them. They now run several seeds.
+Two tests of the snapshot pacing depend on their link's seed, and failed after these changes.
+[A review](test-changes/codec-and-pacing.md) has their pass rates, before and after.

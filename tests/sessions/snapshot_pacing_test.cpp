@@ -151,7 +151,7 @@ TEST(SnapshotPacingTest, GapBeforeTheRateLimitFallsToTheMinimumIsCompensated) {
   EXPECT_GE(measure_downlink(cluster, client.address, 800ms).snapshot_count, 19);
 }
 
-// The bytes of 3 s vary by a fifth with the losses, so those of several seeds are summed.
+// The bytes of 3 s vary with the requested depth, so their bound is for seed 1 and for the sum.
 TEST(SnapshotPacingTest, LowRateLinkGetsSmallerSnapshotsAndNoQueueUntilItsRateRises) {
   const double thin_kbit_s = measure_lossy_demand() * 0.8;
   std::size_t thin_byte_count = 0;
@@ -171,8 +171,10 @@ TEST(SnapshotPacingTest, LowRateLinkGetsSmallerSnapshotsAndNoQueueUntilItsRateRi
     client.link = LinkModel(link, seed, cluster.now);
     cluster.run_for(1500ms);
     const DownlinkTraffic wide_traffic = measure_downlink(cluster, client.address, 3s);
-    // With some other seeds, the rate takes longer than 1.5 s to recover.
-    EXPECT_GE(wide_traffic.snapshot_count, 3 * (seed == 1 ? 59 : 50));
+    EXPECT_GE(wide_traffic.snapshot_count, 3 * 59);
+    if (seed == 1) {
+      EXPECT_GE(wide_traffic.byte_count, thin_traffic.byte_count * 5 / 4);
+    }
     thin_byte_count += thin_traffic.byte_count;
     wide_byte_count += wide_traffic.byte_count;
   }
@@ -276,30 +278,43 @@ TEST(SnapshotPacingTest, SnapshotThatOvertakesTheChunksThatItNeedsIsAppliedWhenT
   EXPECT_EQ(client.views.back().tick, first_tick + delayed.size());
 }
 
-// The bound on the view's age holds for about half of the seeds; see the known issue below. Any
-// change of a snapshot's size changes which ones.
+// Halves the rate of a thin link and adds loss, which the client must be told of. Returns the
+// largest view age after that, in milliseconds.
+double measure_max_age_after_rate_drop(std::uint64_t seed) {
+  SCOPED_TRACE(seed);
+  LinkOptions link{
+      .loss_percent = 0, .downlink_kbit_s = kVeryLowRate, .queue_ms = 1000, .nat = false};
+  SessionCluster cluster(make_spec(kBallCount), 1);
+  SessionClient& client = cluster.join_client("alice", link);
+  cluster.run_for(10s);
+  EXPECT_FALSE(client.connection.get_stats().is_link_too_slow);
+  EXPECT_LE(measure_view_ages(cluster, client, 3s).get_max(), 300);
+  // Loss breaks the chains, and the acknowledged deltas do not fit.
+  link.downlink_kbit_s = kMarginalRate;
+  link.loss_percent = 10;
+  client.link = LinkModel(link, seed, cluster.now);
+  cluster.run_for(5s);
+  EXPECT_TRUE(
+      cluster.run_until([&] { return client.connection.get_stats().is_link_too_slow; }, 5s));
+  return measure_view_ages(cluster, client, 10s).get_max();
+}
+
+// The bound on the view's age holds for under half of the seeds. The next test asserts it for all.
 TEST(SnapshotPacingTest, LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsViews) {
   constexpr int kExpectedSeedCount = 3;
   int seed_count = 0;
   for (std::uint64_t seed = 1; seed <= 20 && seed_count < kExpectedSeedCount; ++seed) {
-    SCOPED_TRACE(seed);
-    LinkOptions link{
-        .loss_percent = 0, .downlink_kbit_s = kVeryLowRate, .queue_ms = 1000, .nat = false};
-    SessionCluster cluster(make_spec(kBallCount), 1);
-    SessionClient& client = cluster.join_client("alice", link);
-    cluster.run_for(10s);
-    EXPECT_FALSE(client.connection.get_stats().is_link_too_slow);
-    EXPECT_LE(measure_view_ages(cluster, client, 3s).get_max(), 300);
-    // Loss breaks the chains, and the acknowledged deltas do not fit.
-    link.downlink_kbit_s = kMarginalRate;
-    link.loss_percent = 10;
-    client.link = LinkModel(link, seed, cluster.now);
-    cluster.run_for(5s);
-    EXPECT_TRUE(
-        cluster.run_until([&] { return client.connection.get_stats().is_link_too_slow; }, 5s));
-    seed_count += measure_view_ages(cluster, client, 10s).get_max() <= 1500 ? 1 : 0;
+    seed_count += measure_max_age_after_rate_drop(seed) <= 1500 ? 1 : 0;
   }
   EXPECT_EQ(seed_count, kExpectedSeedCount);
+}
+
+TEST(SnapshotPacingKnownIssueTest, ThinLinkThatBecomesTooSlowGetsViews) {
+  double max_age_ms = 0;
+  for (std::uint64_t seed = 1; seed <= 20 && max_age_ms <= 1500; ++seed) {
+    max_age_ms = measure_max_age_after_rate_drop(seed);
+  }
+  expect_known_failure([&] { EXPECT_LE(max_age_ms, 1500); });
 }
 
 // A change of timing can let one seed pass, so the promise is asserted for a range of seeds.
