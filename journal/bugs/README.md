@@ -325,3 +325,4 @@
 - [A request that raced a manual deletion missed recovery mode](request-races-deletion.md)
 - [A deletion with a SQLite tool kept recovery mode on](sqlite-deletion-leaves-children.md)
 - [With over 64 snapshots in flight, chained snapshots were undecodable](long-chain-stale-baseline.md)
+- [Every transfer of a large view fails on a link with a short queue (partly open)](large-view-on-short-queue.md)

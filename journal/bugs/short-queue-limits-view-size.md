@@ -6,9 +6,12 @@ and 10% loss ended 5 of 6 sessions.
 **Cause.** A link whose queue holds about one datagram gets datagrams of 768 bytes, and a snapshot has at most 1,024 data shards. So
 a temporary state of the link lowered the limit of a view from over 1.2 MB to 759 kB.
 
-**Fix.** Such a snapshot is split at the path's MTU. In the same case, 0 of 6 sessions end.
+`PathMtu` can also take an overflowing queue for a black hole, with the same effect (1 of 16 sessions).
 
-**Limit.** In a simulation, such a view still ended the session behind a queue of at most 1,250 bytes, and once of 2,500 bytes.
-With a queue of up to 5 kB, it often did not arrive within 30 s.
+**Fix.** Such a snapshot is split at the path's MTU, or at the largest size that probes have not ruled out for 5 s. In the same case,
+0 of 16 sessions end.
 
-**Test.** `LargeWorldTest.ViewThatExceedsTheShardLimitOfSmallDatagramsDoesNotEndTheSession`.
+**Limit.** In a simulation with queues of 10 to 40 ms, the probes failed for that long in 3 of 108 sessions with such a view.
+
+**Tests.** `WideWorldTest.ViewThatExceedsTheShardLimitOfSmallDatagramsDoesNotEndTheSession`,
+`WideWorldTest.OverflowThatLooksLikeABlackHoleDoesNotEndTheSession`.

@@ -2,6 +2,7 @@
 #include "sessions/session_checks.h"
 #include "snapshot/format/baseline_rule.h"
 #include "snapshot/fragments.h"
+#include "support/known_failure.h"
 #include "transport/datagram_sizes.h"
 #include "transport/server_message.h"
 
@@ -180,22 +181,83 @@ TEST(LargeWorldTest, ClientGetsDeltasAfterAFullSnapshotThatTakesOver128Ticks) {
   EXPECT_GE(client.views.size(), 3 * 20U);
 }
 
-TEST(LargeWorldTest, ViewThatExceedsTheShardLimitOfSmallDatagramsDoesNotEndTheSession) {
-  GameDefinition game = make_large_game<WideGame>();
-  game.schema = get_wide_schema().schema;
-  SessionCluster cluster(make_spec(30000, 0), 1, game);
+// Each ball adds 26 bytes to a full snapshot.
+class WideWorldTest : public testing::Test {
+ protected:
+  void start_match(double ball_count) {
+    GameDefinition game = make_large_game<WideGame>();
+    game.schema = get_wide_schema().schema;
+    cluster = std::make_unique<SessionCluster>(make_spec(ball_count, 0), 1, game);
+  }
+
+  // Returns a client that has been admitted.
+  SessionClient& add_client(const LinkOptions& link) {
+    const auto player = static_cast<PlayerIndex>(cluster->clients.size());
+    SessionClient& client = cluster->add_client(std::to_string(player), link);
+    client.submits_inputs = false;
+    client.decoder.emplace(
+        std::make_shared<WorldLayout>(cluster->get_match().get_world().get_layout()), player);
+    EXPECT_TRUE(
+        cluster->run_until([&] { return client.connection.get_admission() != nullptr; }, 2s));
+    return client;
+  }
+
+  static LinkOptions make_short_queue_link(int downlink_kbit_s, int queue_ms) {
+    LinkOptions link = make_clean_link(60);
+    link.downlink_kbit_s = downlink_kbit_s;
+    link.queue_ms = queue_ms;
+    return link;
+  }
+
+  void expect_view_after_queue_grows(int queue_ms) {
+    start_match(30000);
+    SessionClient& client = add_client(make_short_queue_link(1000, queue_ms));
+    cluster->run_for(10s);
+    client.link = LinkModel(make_clean_link(60), 1, cluster->now);
+    ASSERT_TRUE(cluster->run_until([&] { return client.is_connected(); }, 20s));
+    EXPECT_GT(client.views.front().payload_size,
+              kMaxDataShardCount * get_max_shard_size(kMinDatagramBytes));
+  }
+
+  std::unique_ptr<SessionCluster> cluster;
+};
+
+TEST_F(WideWorldTest, ViewThatExceedsTheShardLimitOfSmallDatagramsDoesNotEndTheSession) {
+  expect_view_after_queue_grows(20);
+}
+
+TEST_F(WideWorldTest, OverflowThatLooksLikeABlackHoleDoesNotEndTheSession) {
+  expect_view_after_queue_grows(10);
+}
+
+TEST_F(WideWorldTest, ViewThatThePathCannotCarryEndsTheSession) {
+  start_match(30000);
   LinkOptions link = make_clean_link(60);
-  link.downlink_kbit_s = 1000;
-  link.queue_ms = 20;
-  SessionClient& client = cluster.add_client("alice", link);
-  client.submits_inputs = false;
-  client.decoder.emplace(
-      std::make_shared<WorldLayout>(cluster.get_match().get_world().get_layout()), PlayerIndex{0});
-  cluster.run_for(10s);
-  client.link = LinkModel(make_clean_link(60), 1, cluster.now);
-  ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 20s));
-  EXPECT_GT(client.views.front().payload_size,
-            kMaxDataShardCount * get_max_shard_size(kMinDatagramBytes));
+  link.mtu = 900;
+  const SessionClient& client = add_client(link);
+  EXPECT_TRUE(cluster->run_until(
+      [&] { return client.connection.get_disconnect_reason() == DisconnectReason::kViewTooLarge; },
+      30s));
+}
+
+TEST_F(WideWorldTest, SnapshotOfSeveralBlocksKeepsItsFullDatagramsOnAShortQueue) {
+  start_match(10000);
+  LinkOptions link = make_short_queue_link(500, 10);
+  link.jitter_ms = 2;
+  for (int index = 0; index < 6; ++index) {
+    add_client(link);
+  }
+  EXPECT_TRUE(cluster->run_until(
+      [&] { return std::ranges::all_of(cluster->clients, &SessionClient::is_connected); }, 30s));
+}
+
+using ShortQueueKnownIssueTest = WideWorldTest;
+
+TEST_F(ShortQueueKnownIssueTest, LargeViewArrivesOnALosslessLink) {
+  start_match(18000);
+  const SessionClient& client = add_client(make_short_queue_link(2000, 10));
+  expect_known_failure(
+      [&] { EXPECT_TRUE(cluster->run_until([&] { return client.is_connected(); }, 30s)); });
 }
 
 void expect_one_full_snapshot_per_client(int tick_rate, const LinkOptions& link) {

@@ -122,9 +122,12 @@ std::optional<SentSnapshot> ClientLink::send_snapshot(const ServerMessage& messa
   write_server_message(message, payload);
   payload.insert(payload.end(), snapshot.begin(), snapshot.end());
   ShardLayout layout = plan_shards(payload.size(), get_datagram_size());
-  if (!layout.is_valid()) [[unlikely]] {
-    // Only the path's MTU limits the size of a view. A short queue may be temporary.
+  if (layout.data_count > kMaxShardsPerBlock) [[unlikely]] {
+    // The number of parity shards is limited, so more data shards would tolerate less loss.
     layout = plan_shards(payload.size(), path_mtu_.get_datagram_size());
+    if (!layout.is_valid()) {
+      layout = plan_shards(payload.size(), path_mtu_.get_plausible_datagram_size());
+    }
     if (!layout.is_valid()) {
       return std::nullopt;
     }
