@@ -1,6 +1,6 @@
 # Bugs in results that stay open
 
-The README's [known issues](../README.md#results-and-stored-data) name their tests. None of the fixes below is in the code.
+These decisions date from the releases that used etcd. The README's [known issues](../README.md#results-and-stored-data) list what is open today.
 
 | Bug | Why it stays |
 | --- | --- |
