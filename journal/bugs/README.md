@@ -66,6 +66,7 @@
 - [A drain without etcd caused repeated and needless takeovers](drain-takeover-loop.md)
 - [A former primary took its match back after a handover](lost-handover-notice.md)
 - [A throttled primary filled its link with a seed during its standby's takeover](yielding-primary-seeds-spare.md)
+- [The only standby sealed late, because a throttled primary's link dropped its answers](quorum-read-behind-a-full-queue.md)
 - [A healthy primary waited for the takeover of its throttled standby](primary-yields-to-throttled-standby.md)
 - [A primary that was cut off reported `running` after the end](running-after-end.md)
 - [A deposed primary answered as if its ended match were running](deposed-primary-answers.md)

@@ -51,6 +51,11 @@ void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
   }
   update_selection(now);
   if (now >= query_time_) {
+    // A stalled primary that still sends may be a required voter behind a full egress queue, which
+    // drops most answers. The read's own retry interval can also stay in phase with its ticks.
+    if (!fetched_frames_ && primary.get_message_time() > start_time_) {
+      state_.channel.get_monitor().repeat_read(now);
+    }
     send_queries(now);
   }
   if (state_.channel.get_proposal() != nullptr) {

@@ -13,14 +13,16 @@ namespace {
 
 class SlowMachineScenarioTest : public testing::Test {
  protected:
+  std::vector<std::string> simulate_failures() {
+    const SimulationResult result = simulate_scenario(scenario, application);
+    return build_report(scenario, RunMode::kSimulated, result.record, result.check_result)
+        .at("failures")
+        .get<std::vector<std::string>>();
+  }
+
   void expect_success(int seed_count = 3) {
     for (int index = 0; index < test::limit_seed_count(seed_count); ++index, ++scenario.seed) {
-      const SimulationResult result = simulate_scenario(scenario, application);
-      EXPECT_THAT(build_report(scenario, RunMode::kSimulated, result.record, result.check_result)
-                      .at("failures")
-                      .get<std::vector<std::string>>(),
-                  testing::IsEmpty())
-          << "seed " << scenario.seed;
+      EXPECT_THAT(simulate_failures(), testing::IsEmpty()) << "seed " << scenario.seed;
     }
   }
 
@@ -54,6 +56,18 @@ TEST_F(SlowMachineScenarioTest, PrimaryWhoseCpuIsTooSlowForOneMatchHandsOver) {
 TEST_F(SlowMachineScenarioTest, OnlyStandbyTakesOverFromAThrottledPrimaryOnTwoMachines) {
   read_scenario("two_machines");
   expect_success();
+}
+
+// The standby needs the vote of the primary, whose link drops most answers.
+TEST_F(SlowMachineScenarioTest, TakeoverFromAThrottledPrimaryOnTwoMachinesIsRarelyLate) {
+  read_scenario("two_machines");
+  std::vector<std::uint64_t> failed_seeds;
+  for (int index = 0; index < test::limit_seed_count(80); ++index, ++scenario.seed) {
+    if (!simulate_failures().empty()) {
+      failed_seeds.push_back(scenario.seed);
+    }
+  }
+  EXPECT_THAT(failed_seeds, testing::SizeIs(testing::Le(2)));
 }
 
 TEST_F(SlowMachineScenarioTest, PlayResumesIfAPrimaryWithLargeFramesIsThrottledOnTwoMachines) {

@@ -102,6 +102,12 @@ void VoterMonitor::continue_read(TimePoint now) {
   }
 }
 
+void VoterMonitor::repeat_read(TimePoint now) {
+  if (read_) {
+    read_->send_time = now;
+  }
+}
+
 bool VoterMonitor::complete_read(TimePoint now) {
   if (!read_ || !has_quorum(/*counts_self=*/true, [&](const Peer& peer) {
         return peer.query_time >= read_->start_time;

@@ -43,6 +43,8 @@ class VoterMonitor {
   void start_read(TimePoint now);
   // Prolongs the running read, or else starts one.
   void continue_read(TimePoint now);
+  // Makes the next queries of the running read, if any, due at `now`.
+  void repeat_read(TimePoint now);
   void update(TimePoint now);
   // Sends the routine queries of a primary, and dismisses removed voters. It has no deadline: call
   // it at least once per heartbeat interval.
