@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <tuple>
+
 namespace tickwire {
 namespace {
 
@@ -97,6 +99,21 @@ TEST(SendBudgetTest, LossOnALinkThatPassesBurstsFasterIsNoOverflow) {
         estimator);
   }
   EXPECT_GT(budget.get_rate(), rate);
+}
+
+TEST(SendBudgetTest, ModerateShardLossWithoutABurstRateLowersOnlyARateThatIsUsedUp) {
+  for (const bool is_limited : {false, true}) {
+    SendBudget budget;
+    LinkEstimator estimator;
+    std::ignore = estimator.handle_report({.shard_loss_rate = 256 / 5}, {});
+    if (is_limited) {
+      budget.mark_limited();
+    }
+    const double rate = budget.get_rate();
+    budget.handle_sample({.duration = 100ms, .send_rate = rate, .delivery_rate = rate / 2},
+                         estimator);
+    EXPECT_EQ(budget.get_rate() < rate, is_limited);
+  }
 }
 
 TEST(SendBudgetTest, UnusedRateStaysNearAMeasuredCapacityUntilMoreIsSent) {

@@ -98,9 +98,15 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
   const bool is_overrun =
       sample.has_truncation || estimator.get_shard_loss_rate() > kOverflowLossRate ||
       sample.send_rate > kOverrunFactor * std::max(sample.burst_rate, sample.delivery_rate);
+  // In a long transfer, the reported shard loss can stay near 20% at twice the link's rate, so a
+  // sender that uses its whole budget also checks the delivery rate.
+  const double max_loss_rate =
+      was_limited_ && sample.delivery_rate < kMinGrowthDeliveryShare * sample.send_rate
+          ? kOverflowLossRate
+          : kSevereOverflowLossRate;
   if (is_overrun && sample.burst_rate > 0) {
     rate_ = std::min(rate_, sample.burst_rate);
-  } else if (sample.burst_rate == 0 && estimator.get_shard_loss_rate() > kSevereOverflowLossRate &&
+  } else if (sample.burst_rate == 0 && estimator.get_shard_loss_rate() > max_loss_rate &&
              sample.delivery_rate < (1 - kOverflowLossRate) * sample.send_rate) {
     // No two shards of a burst arrive, so only the loss shows that the rate is too high.
     rate_ *= kOverflowDecrease;
