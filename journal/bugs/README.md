@@ -327,3 +327,4 @@
 - [A deletion with a SQLite tool kept recovery mode on](sqlite-deletion-leaves-children.md)
 - [With over 64 snapshots in flight, chained snapshots were undecodable](long-chain-stale-baseline.md)
 - [Every transfer of a large view fails on a link with a short queue (partly open)](large-view-on-short-queue.md)
+- [A client at 30 frames per second got 18 snapshots from a loaded worker](polling-delay-at-low-rate.md)

@@ -22,7 +22,8 @@ per second without the fix and 20.9 with it, in one run each.
 
 **What remains.** A full worker's clients can still get 19 snapshots in two consecutive seconds, in 1 of 100 seeds of the first
 scenario. That run had no other miss in 30 s. The cause was not determined
-(`OverloadKnownIssueTest.FullWorkerKeepsTheMinimumRateWithHeavyLossToItsOnlyStandby`).
+(`OverloadKnownIssueTest.FullWorkerKeepsTheMinimumRateWithSevereLossToItsOnlyStandby`). Most later misses came from
+[the clients' polling delay](polling-delay-at-low-rate.md).
 
 **A second cause.** The test's scenario still gave 18 snapshots in one second with 16 of 800 seeds. The worker encodes 15 snapshots in 42 of
 every 50 ms. A lost frame was repeated only after that encode, and its acknowledgement arrived during the next, so two snapshots

@@ -229,15 +229,23 @@ TEST(OverloadScenarioTest, HeavyGameKeepsTheMinimumRateAfterTheLossOfANode) {
   expect_no_failure(read_open_fault("heavy_game_with_node_loss"), kLowRate, 3);
 }
 
-TEST(OverloadKnownIssueTest, FullWorkerKeepsTheMinimumRateWithHeavyLossToItsOnlyStandby) {
+Scenario make_full_worker_scenario(double link_loss_percent) {
   Scenario scenario = make_small_scenario();
   scenario.cluster.node_count = 3;
   scenario.cluster.standby_count = 1;
   scenario.cluster.link_rtt_ms = 9;
-  scenario.cluster.link_loss_percent = 20;
+  scenario.cluster.link_loss_percent = link_loss_percent;
   scenario.simulation.extra_snapshot_cost_us = 2800;
   scenario.faults = {{.at_s = 0.2, .action = FaultAction::kJoinStorm, .count = 1}};
-  expect_known_scenario_failure(scenario, kLowRate);
+  return scenario;
+}
+
+TEST(OverloadScenarioTest, FullWorkerKeepsTheMinimumRateWithHeavyLossToItsOnlyStandby) {
+  expect_no_failure(make_full_worker_scenario(20), kLowRate);
+}
+
+TEST(OverloadKnownIssueTest, FullWorkerKeepsTheMinimumRateWithSevereLossToItsOnlyStandby) {
+  expect_known_scenario_failure(make_full_worker_scenario(35), kLowRate);
 }
 
 TEST(OverloadScenarioTest, BacklogAfterAPauseRefusesNoJoin) {

@@ -88,6 +88,25 @@ TEST(SendBudgetTest, LongTermRateFollowsADropToHalfGradually) {
   EXPECT_GT(state.long_term_rate, 1.5 * kHalfRate);
 }
 
+TEST(SendBudgetTest, PollingDelayIsLimitedToTheSendIntervalAndOneLongFrame) {
+  const auto is_rate_lowered = [](double datagram_rate, Duration queue_delay) {
+    SendBudget budget;
+    LinkEstimator estimator;
+    budget.handle_sample({.duration = 100ms,
+                          .queue_delay = queue_delay,
+                          .jitter = 1ms,
+                          .send_rate = 250 * datagram_rate,
+                          .delivery_rate = 250 * datagram_rate,
+                          .mean_datagram_size = 250},
+                         estimator);
+    return budget.get_rate() < SendBudget::kInitialRate;
+  };
+  EXPECT_FALSE(is_rate_lowered(30, 33ms));
+  EXPECT_FALSE(is_rate_lowered(20, 33ms));
+  EXPECT_TRUE(is_rate_lowered(60, 33ms));
+  EXPECT_TRUE(is_rate_lowered(20, 45ms));
+}
+
 TEST(SendBudgetTest, LossOnALinkThatPassesBurstsFasterIsNoOverflow) {
   SendBudget budget;
   LinkEstimator estimator;

@@ -22,9 +22,10 @@ constexpr double kMaxBlockLossDecrease = 0.25;
 constexpr Duration kMaxOverflowSampleDuration = 300ms;
 
 constexpr Duration kMinQueueThreshold = 10ms;
-// A client that polls once per frame, at about the tick rate, adds a delay that changes too slowly
-// to count as jitter. On a link with spare capacity, a smaller delay than this is no queue.
-constexpr Duration kMaxPollingDelay = 18ms;
+// The frame intervals of clients at 60 and 30 frames per second.
+constexpr Duration kShortFrameInterval = 17ms;
+constexpr Duration kLongFrameInterval = 34ms;
+constexpr Duration kPollingMargin = 1ms;
 constexpr Duration kMaxReorderDelay = 60ms;
 constexpr double kMaxOutageDeliveryShare = 0.6;
 constexpr double kOverrunFactor = 3;
@@ -54,6 +55,15 @@ bool may_overflow(const LinkSample& sample, double min_share) {
          sample.burst_rate < sample.send_rate;
 }
 
+// A client that polls once per frame reads its newest datagram up to a frame or a send interval
+// late, whichever is shorter. If the two are about equal, that delay changes too slowly to count as
+// jitter. On a link with spare capacity, a smaller delay than the result is no queue.
+Duration get_max_polling_delay(const LinkSample& sample) {
+  const Duration send_interval =
+      from_seconds(sample.mean_datagram_size / std::max(sample.send_rate, 1.0));
+  return std::clamp(send_interval, kShortFrameInterval, kLongFrameInterval) + kPollingMargin;
+}
+
 }  // namespace
 
 void SendBudget::assume_rate(double rate) {
@@ -65,8 +75,8 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
   // The base delay may be that of a tiny datagram, and a full one takes longer on an idle link too.
   const Duration queue_delay = sample.queue_delay - from_seconds(kMaxDatagramBytes / rate_);
   const bool has_spare_capacity = !was_limited_ && !is_near_capacity(sample);
-  const Duration threshold =
-      std::max(kMinQueueThreshold + 2 * sample.jitter, has_spare_capacity ? kMaxPollingDelay : 0ns);
+  const Duration threshold = std::max(kMinQueueThreshold + 2 * sample.jitter,
+                                      has_spare_capacity ? get_max_polling_delay(sample) : 0ns);
   bool is_congested = queue_delay > threshold;
   if (!is_congested) {
     constant_delay_period_.reset();
