@@ -328,3 +328,4 @@
 - [With over 64 snapshots in flight, chained snapshots were undecodable](long-chain-stale-baseline.md)
 - [Every transfer of a large view fails on a link with a short queue (partly open)](large-view-on-short-queue.md)
 - [A client at 30 frames per second got 18 snapshots from a loaded worker](polling-delay-at-low-rate.md)
+- [A match's first saved state was read from freed memory](saved-state-of-an-ended-thread.md)

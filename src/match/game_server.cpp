@@ -138,11 +138,15 @@ void GameServer::add_log_message(LogLevel level, std::string_view text) {
 void GameServer::write_outputs(bool needs_saved_state, const ViewerMask& viewers,
                                Duration duration) {
   select_objects(state_->world, viewers);
-  const ByteSpan saved_state = needs_saved_state ? simulation_->save_game() : ByteSpan();
+  saved_state_.clear();
+  if (needs_saved_state) {
+    // That buffer belongs to this thread, which may end before the response is sent.
+    saved_state_.swap(simulation_->save_game());
+  }
   ByteWriter writer(body_);
   write_tick_outputs(writer, simulation_->get_outputs(), simulation_->get_read_round_trips(),
-                     saved_state.size(), selection_, state_->ai_requests, duration);
-  parts_[2] = saved_state;
+                     saved_state_.size(), selection_, state_->ai_requests, duration);
+  parts_[2] = saved_state_;
   parts_[3] = selection_.masks;
   std::ranges::copy(WorldAccess::get_arrays(state_->world), parts_.begin() + 4);
 }

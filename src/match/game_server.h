@@ -60,6 +60,7 @@ class GameServer {
   GameResponseHeader header_;
   Bytes body_;
   Bytes header_bytes_;
+  Bytes saved_state_;
   GameResponseParts parts_;  // The first two are `header_bytes_` and `body_`.
 };
 
