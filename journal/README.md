@@ -148,6 +148,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Naming the cause, and staying reachable](unready-nodes.md)
 - [Version 0.3 on real machines](real-machines-0.3.md)
 - [A whole region on separate machines](region.md)
+- [Capacity figures of development versions of 0.5.0](capacity-before-0.5.md)
 - [Capacity against 0.4.0, and the region again](region-capacity.md)
 - [A server API for engines](server-c-api.md)
 - [Recovery of a busy cluster from a short fault](overload-recovery.md)

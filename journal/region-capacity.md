@@ -26,7 +26,11 @@ In the second half they withheld at most 1.1 s.
 | 12 | Tick start delay p99, ms | 5.8, 7.0, 3.3 | 63, 74, 12 | 3.6, 3.8, 3.5 | 3.0, 3.0, 3.0 | 6: met |
 
 The large gaps of the first half came with CPU steal. On a quiet host 9f4e6aed was only 6% slower than 0.4.0, so the CPU gain is about that much.
-Later commits fix bugs, and were not measured again.
+
+After the later bug fixes, ba120e79 ran three more times without 0.4.0, while its host withheld 7.5, 4.3 and 1.0 s. At 8 per core it had 1,574, 1,551 and 1,474 us,
+and a view lag of 100.1, 100.3 and 98.9 ms. At 10 it had 58.0, 59.3 and 59.6 snapshots/s, and 105.4, 101.2 and 100.4 ms. `docs/capacity.md` has its other worlds. The worst gaps to 0.4.0
+there are `hard_motion` with 23%, 8 players with 13%, and a lightly loaded, unpinned cluster with 10%. Only that last comparison has the same bots on both sides, so
+light bots may favour this version in the others.
 
 | Stage | Gain, us per match tick | Each change alone |
 | --- | --- | --- |
