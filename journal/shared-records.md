@@ -107,3 +107,6 @@ So the arena is level with 0.4.0 in the benchmark, and the others are not. On re
 - **Cold memory.** On real nodes, loops that only copy or clear take two to three times as long as in the benchmark. Outside packing and
   the history, no function of this half exceeds 12 us.
 - **Decoding** is one serial chain, with two divisions and a vector search per value.
+
+The decoding times here used the processor's wide division, through inline assembly. That was removed, because the client must be standard C++. The
+cost of the portable division was not measured.

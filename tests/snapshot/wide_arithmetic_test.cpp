@@ -23,9 +23,8 @@ TEST(WideArithmeticTest, DivisionAgreesWithThatOfTheCompiler) {
     const std::uint64_t divisor = std::max<std::uint64_t>(draw_value(), 1);
     const std::uint64_t high = count % 3 == 0 ? divisor - 1 : draw_value() % divisor;
     const std::uint64_t low = count % 2 == 0 ? UINT64_MAX : draw_value();
-    const auto expected = static_cast<std::uint64_t>((UnsignedInt128{high} << 64 | low) / divisor);
-    ASSERT_EQ(divide_wide(high, low, divisor), expected) << high << " " << low << " " << divisor;
-    ASSERT_EQ(divide_by_digits(high, low, divisor), expected)
+    ASSERT_EQ(divide_wide(high, low, divisor),
+              static_cast<std::uint64_t>((UnsignedInt128{high} << 64 | low) / divisor))
         << high << " " << low << " " << divisor;
   }
 }

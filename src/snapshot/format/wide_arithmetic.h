@@ -1,4 +1,4 @@
-// The range coder's integer operations, each with a form in standard C++ for every client platform.
+// The range coder's integer operations, in standard C++ for every client platform.
 #pragma once
 
 #include <hwy/base.h>
@@ -15,9 +15,9 @@ inline std::uint64_t multiply_high(std::uint64_t left, std::uint64_t right) {
   return high;
 }
 
-// The portable form of divide_wide: a long division with two digits of 32 bits.
-inline std::uint64_t divide_by_digits(std::uint64_t high, std::uint64_t low,
-                                      std::uint64_t divisor) {
+// Returns (`high` * 2^64 + `low`) / `divisor`, by long division with two digits of 32 bits.
+// Requires `high < divisor`.
+inline std::uint64_t divide_wide(std::uint64_t high, std::uint64_t low, std::uint64_t divisor) {
   const int shift = std::countl_zero(divisor) & 63;
   divisor <<= shift;
   std::uint64_t remainder = high << shift | low >> 1 >> (63 - shift);
@@ -36,16 +36,6 @@ inline std::uint64_t divide_by_digits(std::uint64_t high, std::uint64_t low,
     quotient = quotient << 32 | digit;
   }
   return quotient;
-}
-
-// Returns (`high` * 2^64 + `low`) / `divisor`. Requires `high < divisor`.
-inline std::uint64_t divide_wide(std::uint64_t high, std::uint64_t low, std::uint64_t divisor) {
-#if HWY_ARCH_X86_64 && defined(__GNUC__)
-  asm("divq %2" : "+a"(low), "+d"(high) : "r"(divisor) : "cc");
-  return low;
-#else
-  return divide_by_digits(high, low, divisor);
-#endif
 }
 
 // Compilers turn this into one instruction.
