@@ -253,8 +253,10 @@ TEST(OverloadScenarioTest, BacklogAfterAPauseRefusesNoJoin) {
 }
 
 TEST(OverloadKnownIssueTest, NoMatchIsRefusedAboveTheMinimumRate) {
-  expect_known_scenario_failure(read_open_fault("sweep_10009526"),
-                                "had not lowered its snapshot rate");
+  // One seed in twelve fails, and each takes 25 s with a sanitizer. So start at a failing one.
+  expect_known_scenario_failure(
+      read_scenario("journal/open-faults/sweep_10009526", {"seed=10009558"}),
+      "had not lowered its snapshot rate");
 }
 
 TEST(OverloadScenarioTest, NoJoinIsRefusedAboveTheMinimumRate) {
