@@ -329,3 +329,8 @@
 - [Every transfer of a large view fails on a link with a short queue (partly open)](large-view-on-short-queue.md)
 - [A client at 30 frames per second got 18 snapshots from a loaded worker](polling-delay-at-low-rate.md)
 - [A match's first saved state was read from freed memory](saved-state-of-an-ended-thread.md)
+- [A match whose replicas had all lost their game stayed running](lost-games-hang-match.md)
+- [A successor that hung in set_level or restore stopped play for 60 s](hanging-restore-keeps-match.md)
+- [One crash in save aborted a standalone match](standalone-crash-in-save.md)
+- [One crash made a match with a large save slow for good](lost-process-counts-as-divergence.md)
+- [An instance was put to use before it had the match's level](instance-without-its-level.md)

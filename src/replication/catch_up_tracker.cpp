@@ -13,7 +13,7 @@ constexpr Duration kProgressTimeout = 2s;
 void CatchUpTracker::update(const ReplicaState& state, Tick known_tick, bool is_learner,
                             TimePoint now) {
   // Input frames wait in the log until the game has loaded.
-  const bool is_loading = state.is_game_outdated && !state.is_diverged;
+  const bool is_loading = is_outdated(state.game_readiness) && !state.is_diverged;
   const Tick backlog_tick_count =
       known_tick - (is_loading ? state.log.get_last_tick() : state.simulated_tick);
   const bool is_behind = backlog_tick_count > state.count_ticks(kMaxLag);

@@ -26,7 +26,8 @@ constexpr Duration kClientHandshakeTime = 700ms;
 // True if clients receive the primary late or not at all, so that a stall costs them little.
 bool is_urgent(HandoverReason reason) {
   return reason == HandoverReason::kClientsUnreachable || reason == HandoverReason::kSlowMachine ||
-         reason == HandoverReason::kOverload || reason == HandoverReason::kGameCrashed;
+         reason == HandoverReason::kOverload || reason == HandoverReason::kGameCrashed ||
+         reason == HandoverReason::kSlowRestore;
 }
 
 bool is_listed_and_usable(const StreamSet& streams, const ReplicationStream& stream) {
@@ -124,12 +125,23 @@ OutcomeObservation Handover::observe_outcome(std::span<const StandbyObservation>
           .has_just_moved = now < move_cooldown_end_};
 }
 
+bool Handover::has_standby_restored_first() const {
+  return state_.restoring_standby_id != 0 &&
+         std::ranges::any_of(streams_, [&](const ReplicationStream& stream) {
+           return is_listed_and_usable(streams_, stream) &&
+                  stream.get_progress().health.game_readiness == GameReadiness::kCurrent;
+         });
+}
+
 std::optional<HandoverReason> Handover::poll_fault(TimePoint now) {
   if (state_.is_diverged) {
     return HandoverReason::kDiverged;
   }
   if (has_game_crashed()) {
     return HandoverReason::kGameCrashed;
+  }
+  if (has_standby_restored_first()) {
+    return HandoverReason::kSlowRestore;
   }
   if (!state_.is_draining) {
     leave_stagger_.reset();
@@ -160,7 +172,7 @@ MovePlan Handover::update_plan(TimePoint now) {
   // The first frame carries the eviction after a crash.
   if (const LogPosition last = state_.log.get_last_position();
       last.tick == inherited_tick_ && !last.is_final && !state_.is_diverged &&
-      !has_game_crashed()) {
+      !has_game_crashed() && !has_standby_restored_first()) {
     return {.replaces_standby = monitor.get_lasting_suspect() == Suspect::kStandby};
   }
   return plan_move({.fault = poll_fault(now),

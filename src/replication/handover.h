@@ -36,6 +36,7 @@ class Handover {
   MovePlan update_plan(TimePoint now);
   [[nodiscard]] bool is_optional() const { return reason_ == HandoverReason::kHighLoad; }
   [[nodiscard]] bool has_game_crashed() const { return crash_tick_ == state_.log.get_last_tick(); }
+  [[nodiscard]] bool has_standby_restored_first() const;
   [[nodiscard]] bool poll_quorum(TimePoint now);
   [[nodiscard]] bool has_live_replica_quorum() const;
   [[nodiscard]] bool poll_short_stall(const ReplicationStream& successor, TimePoint now);

@@ -9,9 +9,10 @@
 namespace tickwire {
 
 enum class HandoverReason : std::uint8_t {
-  // The primary detects these five.
+  // The primary detects these six.
   kDiverged,
   kGameCrashed,
+  kSlowRestore,
   kLeaving,
   kSlowDisk,
   kClientsUnreachable,
@@ -28,6 +29,12 @@ struct HandoverRequest {
   TimePoint deadline;  // The request lapses unless the handover has started by then.
 };
 
+// True if the primary cannot run the next tick, so that any standby with a game is a better one.
+[[nodiscard]] constexpr bool is_game_unusable(HandoverReason reason) {
+  return reason == HandoverReason::kDiverged || reason == HandoverReason::kGameCrashed ||
+         reason == HandoverReason::kSlowRestore;
+}
+
 // Returns the reason as a clause, for events.
 [[nodiscard]] constexpr std::string_view describe_reason(HandoverReason reason) {
   switch (reason) {
@@ -35,6 +42,8 @@ struct HandoverRequest {
       return "the primary has diverged";
     case HandoverReason::kGameCrashed:
       return "the game has crashed";
+    case HandoverReason::kSlowRestore:
+      return "a standby has restored its game first";
     case HandoverReason::kLeaving:
       return "the primary is leaving";
     case HandoverReason::kSlowDisk:

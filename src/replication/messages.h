@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "replication/frame_log.h"
+#include "replication/game_readiness.h"
 #include "replication/match_config.h"
 #include "replication/standby_rank.h"
 
@@ -55,7 +56,7 @@ struct StreamMessage {
 struct StandbyHealth {
   bool is_diverged = false;  // Permanently.
   Tick diverged_tick = 0;    // If not 0, it waits for a full state after failing at this tick.
-  bool is_game_outdated = false;
+  GameReadiness game_readiness = GameReadiness::kUnused;
   bool is_catching_up = false;    // See CatchUpTracker.
   bool has_load_failed = false;   // The cause of `is_diverged`.
   EventSequence first_event = 1;  // See Replica::set_first_event.
@@ -69,7 +70,7 @@ struct StandbyHealth {
   bool has_learner = false;          // It is taking over, and prepares a standby of its own.
   StandbyRank rank;
 
-  TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, is_catching_up, has_load_failed,
+  TICKWIRE_FIELDS(is_diverged, diverged_tick, game_readiness, is_catching_up, has_load_failed,
                   first_event, is_draining, is_lagging, has_slow_disk, probing_percent,
                   has_client_route, is_missing_clients, has_slow_probes, has_learner, rank)
 };
@@ -165,8 +166,11 @@ struct ConfigNotice {
 // From a primary that is alive, but waits for its game. The next primary would probably wait too.
 struct StallNotice {
   Term term = 0;
+  // If not 0, the primary's restore of `tick` is overdue, and this standby restores its game too.
+  ReplicaId restoring_standby_id = 0;
+  Tick tick = 0;
 
-  TICKWIRE_FIELDS(term)
+  TICKWIRE_FIELDS(term, restoring_standby_id, tick)
 };
 
 // From a creator to its standbys: the first record, which is decided once it is registered.

@@ -26,18 +26,18 @@ bool is_degraded_or_full(const StandbyObservation& standby) {
 // A standby that is leaving can lead too: it serves the clients until it has another successor.
 bool can_succeed(const StandbyObservation& standby, HandoverReason reason) {
   const StandbyHealth& health = standby.health;
-  if (health.is_game_outdated || health.diverged_tick != 0 || health.is_catching_up) {
+  if (is_outdated(health.game_readiness) || health.diverged_tick != 0 || health.is_catching_up ||
+      (reason == HandoverReason::kSlowRestore &&
+       health.game_readiness != GameReadiness::kCurrent)) {
     return false;
   }
-  return reason == HandoverReason::kDiverged || reason == HandoverReason::kGameCrashed ||
+  return is_game_unusable(reason) ||
          (standby.is_known_to_clients && !health.is_lagging && !standby.is_blocking &&
           (!health.is_draining || get_probing_percent(standby) > kMajorityPercent));
 }
 
 std::optional<HandoverReason> select_reason(const MoveInput& input) {
-  const bool is_game_unusable =
-      input.fault == HandoverReason::kDiverged || input.fault == HandoverReason::kGameCrashed;
-  if (input.suspect == Suspect::kPrimary && !is_game_unusable) {
+  if (input.suspect == Suspect::kPrimary && !(input.fault && is_game_unusable(*input.fault))) {
     return HandoverReason::kClientsUnreachable;
   }
   return input.fault || !input.request ? input.fault : input.request->reason;

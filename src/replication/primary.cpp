@@ -257,6 +257,17 @@ bool Primary::has_ready_standby() const {
   });
 }
 
+// A frame that a receiver has not reported yet may give it the saved state.
+bool Primary::has_possible_successor() const {
+  return std::ranges::any_of(streams_, [&](const ReplicationStream& stream) {
+    const StreamProgress& progress = stream.get_progress();
+    const bool lacks_state = progress.health.diverged_tick != 0 ||
+                             progress.health.game_readiness == GameReadiness::kLost;
+    return stream.has_log_position() && !stream.is_terminated() && !progress.health.is_diverged &&
+           (!lacks_state || progress.held_tick < state_.log.get_last_tick());
+  });
+}
+
 // An earlier primary may have saved the events up to min_tick. A lost standby stays listed until it
 // is replaced, but its disk may be gone.
 bool Primary::has_durable_standby(EventSequence first_event) const {
@@ -267,12 +278,15 @@ bool Primary::has_durable_standby(EventSequence first_event) const {
              std::max<Tick>(last_saved_event_tick, 1);
 }
 
-Tick Primary::get_diverged_tick() const {
-  Tick tick = 0;
+FullStateRequest Primary::get_full_state_request() const {
+  FullStateRequest request;
   for (const ReplicationStream& stream : streams_) {
-    tick = std::max(tick, stream.get_progress().health.diverged_tick);
+    const StandbyHealth& health = stream.get_progress().health;
+    request.tick = std::max(request.tick, health.diverged_tick);
+    request.has_diverged |=
+        health.diverged_tick != 0 && health.game_readiness != GameReadiness::kLost;
   }
-  return tick;
+  return request;
 }
 
 void Primary::report_protection() {

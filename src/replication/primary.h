@@ -26,6 +26,7 @@ class Primary {
   Reconfiguration& get_reconfiguration() { return reconfiguration_; }
   Handover& get_handover() { return handover_; }
   [[nodiscard]] bool has_ready_standby() const;
+  [[nodiscard]] bool has_possible_successor() const;
   [[nodiscard]] std::vector<ReplicaEndpoint> list_ready_standbys() const;
   [[nodiscard]] int count_live_voters() const;
   [[nodiscard]] int get_desired_voter_count() const { return witnesses_.get_desired_voter_count(); }
@@ -40,7 +41,7 @@ class Primary {
   // Makes `update` report kStandbySetComplete once no standby is missing or lacks its history.
   void record_standby_change() { is_completion_unreported_ = true; }
   [[nodiscard]] bool has_durable_standby(EventSequence first_event) const;
-  [[nodiscard]] Tick get_diverged_tick() const;
+  [[nodiscard]] FullStateRequest get_full_state_request() const;
 
  private:
   [[nodiscard]] bool has_promotable_standby() const;

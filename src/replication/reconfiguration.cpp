@@ -328,7 +328,7 @@ std::vector<ReplicaEndpoint> Reconfiguration::select_standbys(TimePoint now) con
     const StandbyHealth& health = stream.get_progress().health;
     return is_ready_learner(stream, now) &&
            (selection.empty() ||
-            (!health.is_game_outdated && health.first_event <= state_.first_event));
+            (!is_outdated(health.game_readiness) && health.first_event <= state_.first_event));
   });
   select([&](const ReplicationStream& stream) {
     return selection.empty() && streams_.is_listed(stream) && !stream.is_lost();

@@ -35,7 +35,7 @@ class Replica::Implementation : public RoleMachine {
     state.awaits_full_state = awaits_full_state;
     if (!std::exchange(state.is_diverged, true)) {
       state.divergence_detail = detail;
-      if (reports_event) {
+      if (reports_event && state.game_readiness != GameReadiness::kLost) {
         state.host.report_event(ReplicaEventKind::kStandbyDiverged, detail);
       }
     }
@@ -178,9 +178,9 @@ void Replica::request_full_state(std::string_view detail, TimePoint now) {
   implementation_->record_divergence(detail, /*awaits_full_state=*/true, now);
 }
 
-Tick Replica::get_diverged_tick() const {
+FullStateRequest Replica::get_full_state_request() const {
   const Primary* const primary = implementation_->get_primary();
-  return primary == nullptr ? 0 : primary->get_diverged_tick();
+  return primary == nullptr ? FullStateRequest() : primary->get_full_state_request();
 }
 
 void Replica::refuse_full_state(TimePoint now) {
@@ -194,8 +194,8 @@ void Replica::set_first_event(EventSequence first_event, TimePoint now) {
   }
 }
 
-void Replica::set_game_outdated(bool is_outdated) {
-  implementation_->get_state().is_game_outdated = is_outdated;
+void Replica::set_game_readiness(GameReadiness readiness) {
+  implementation_->get_state().game_readiness = readiness;
 }
 
 void Replica::set_probing_share(double share) {
@@ -287,6 +287,23 @@ void Replica::request_crash_handover(std::vector<GameCrash> crashes, TimePoint n
 
 void Replica::send_stall_notice() { implementation_->send_stall_notice(); }
 
+// Only one standby is asked, because the slower of the two instances must be loaded again.
+void Replica::set_restore_overdue(bool is_overdue) {
+  ReplicaState& state = implementation_->get_state();
+  if (!is_overdue) {
+    state.restoring_standby_id = 0;
+  } else if (state.config.find_standby(state.restoring_standby_id) == nullptr) {
+    const std::vector<ReplicaEndpoint> standbys = list_promotable_standbys();
+    state.restoring_standby_id = standbys.empty() ? 0 : standbys.front().id;
+  }
+}
+
+bool Replica::is_restore_requested() const {
+  const ReplicaState& state = implementation_->get_state();
+  return state.restore_request == std::pair(state.config.term, state.simulated_tick) &&
+         state.config.term != 0 && state.simulated_tick == state.log.get_last_tick();
+}
+
 TimePoint Replica::get_start_time() const { return implementation_->get_state().start_time; }
 
 TimePoint Replica::get_tick_time(Tick tick) const {
@@ -346,6 +363,11 @@ bool Replica::has_promotable_standby() const {
 std::vector<ReplicaEndpoint> Replica::list_promotable_standbys() const {
   const Primary* const primary = implementation_->get_primary();
   return primary == nullptr ? std::vector<ReplicaEndpoint>() : primary->list_ready_standbys();
+}
+
+bool Replica::has_possible_successor() const {
+  const Primary* const primary = implementation_->get_primary();
+  return primary == nullptr || primary->has_possible_successor();
 }
 
 bool Replica::is_unresolved() const { return implementation_->is_unresolved(); }

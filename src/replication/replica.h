@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/time.h"
+#include "replication/game_readiness.h"
 #include "replication/handover_reason.h"
 #include "replication/match_config.h"
 #include "replication/replica_host.h"
@@ -139,15 +140,14 @@ class Replica {
   // As `set_diverged` on a standby, but it keeps its frames and asks the primary for one with the
   // full state. It can lead again after a `set_simulated_tick` with a later tick.
   void request_full_state(std::string_view detail, TimePoint now);
-  // Returns the latest tick at which a receiver of this primary has called `request_full_state`, or
-  // 0 if none is waiting.
-  [[nodiscard]] Tick get_diverged_tick() const;
+  // Has tick 0 unless this is the primary.
+  [[nodiscard]] FullStateRequest get_full_state_request() const;
   // Reports, on a primary, that the last frame should have had the full state, but that this is too
   // large. The standbys that wait for it are replaced.
   void refuse_full_state(TimePoint now);
-  // Reports that the host must load or restore the game before it can run a tick. Meanwhile a
-  // handover avoids this replica, and a takeover prefers the other standby.
-  void set_game_outdated(bool is_outdated);
+  // While the game is outdated, a handover avoids this replica, and a takeover prefers the other
+  // standby. A takeover does not wait for a lost game, and that counts as no divergence.
+  void set_game_readiness(GameReadiness readiness);
   // Call before the host sends much data. For kMaxLag, the standbys of a primary then wait for the
   // whole failure timeout.
   void announce_transfer(TimePoint now);
@@ -193,6 +193,11 @@ class Replica {
   // Keeps the standbys from taking over for one failure timeout, while the host waits for its game.
   // Does nothing unless this is the primary.
   void send_stall_notice();
+  // Reports whether the restore of this primary's game is overdue. Its stall notices then have one
+  // ready standby restore its game too, which gets the match if it finishes first.
+  void set_restore_overdue(bool is_overdue);
+  // True on that standby, until the primary appends a frame or is replaced.
+  [[nodiscard]] bool is_restore_requested() const;
 
   // The scheduled time of tick 0 on this machine's clock. It starts as the time at which the match
   // was created. A standby follows its primary's, and keeps it when it is promoted.
@@ -244,6 +249,8 @@ class Replica {
   // diverged, and has its game.
   [[nodiscard]] bool has_promotable_standby() const;
   [[nodiscard]] std::vector<ReplicaEndpoint> list_promotable_standbys() const;
+  // False on a primary if no other replica has the game's state, or can get it from the log.
+  [[nodiscard]] bool has_possible_successor() const;
   // True for a primary whose standbys are sealed at its request, or because its frames do not reach
   // them. Its worker may then host the candidate's learner, whose frames go in the other direction.
   [[nodiscard]] bool is_stepping_down() const;

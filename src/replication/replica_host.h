@@ -113,7 +113,7 @@ class ReplicaHost {
   virtual void create_initial_checkpoint(ReplicaId learner_id) = 0;
   // Restores and journals the initial checkpoint of `tick`, and then calls
   // Replica::finish_checkpoint_load. Called at most once. The game may still be loading: see
-  // Replica::set_game_outdated.
+  // Replica::set_game_readiness.
   virtual void load_initial_checkpoint(Bytes checkpoint, Tick tick) = 0;
 
   // Delivers the hints that the primary passed to `append_frame` with the frame of `tick`, which

@@ -63,6 +63,11 @@ class ReplicaState {
   [[nodiscard]] bool is_end_saved() const {
     return log.get_last_position().is_final && saved_tick == log.get_last_tick();
   }
+  // False if no load can give this replica a game for the last tick of its log.
+  [[nodiscard]] bool has_usable_state() const {
+    return !is_diverged &&
+           (game_readiness != GameReadiness::kLost || simulated_tick < log.get_last_tick());
+  }
   [[nodiscard]] bool is_registering() const { return revision == 0 && self_ != nullptr; }
   // The newest tick whose fsync something waits for. The initial checkpoint holds events too.
   [[nodiscard]] Tick get_last_event_tick() const {
@@ -115,8 +120,10 @@ class ReplicaState {
   bool is_diverged = false;
   bool awaits_full_state = false;  // The divergence ends with a frame that has the full state.
   std::string divergence_detail;
-  bool is_game_outdated = false;
-  bool needs_restore = false;  // See Replica::set_needs_restore.
+  GameReadiness game_readiness = GameReadiness::kUnused;
+  ReplicaId restoring_standby_id = 0;     // As a primary: see StallNotice.
+  std::pair<Term, Tick> restore_request;  // As a standby: of the last notice that has named it.
+  bool needs_restore = false;             // See Replica::set_needs_restore.
   bool is_tick_running = false;
   EventSequence first_event = 1;  // See Replica::set_first_event.
   bool is_draining = false;

@@ -419,7 +419,8 @@ std::string_view ReplicationStream::describe_condition() const {
     return "is silent";
   }
   if (progress_.health.is_diverged) {
-    return "has diverged";
+    return progress_.health.game_readiness == GameReadiness::kLost ? "has lost its game"
+                                                                   : "has diverged";
   }
   if (is_replaced_) {
     return "has no room to lead the match";

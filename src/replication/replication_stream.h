@@ -100,7 +100,7 @@ class ReplicationStream {
   [[nodiscard]] bool is_promotable() const { return !is_lost() && !progress_.health.is_diverged; }
   // True if it is promotable, and waits neither for its game nor for a full state.
   [[nodiscard]] bool can_lead() const {
-    return is_promotable() && !progress_.health.is_game_outdated &&
+    return is_promotable() && !is_outdated(progress_.health.game_readiness) &&
            progress_.health.diverged_tick == 0;
   }
   // True if it is a learner with an initial checkpoint that no takeover or stalled match waits for.

@@ -328,7 +328,10 @@ void RoleMachine::handle_gone(const std::function<bool(const ReplicaEndpoint&)>&
 void RoleMachine::send_stall_notice() {
   if (get_role() == ReplicaRole::kPrimary) {
     for (const ReplicaEndpoint& standby : state_.config.standbys) {
-      state_.send(standby, StallNotice{.term = state_.config.term}, kAnyRevision);
+      state_.send(
+          standby,
+          StallNotice{state_.config.term, state_.restoring_standby_id, state_.log.get_last_tick()},
+          kAnyRevision);
     }
   }
 }

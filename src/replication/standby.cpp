@@ -169,7 +169,7 @@ AckMessage Standby::make_ack(Term term, TimePoint now) {
           .health = {
               .is_diverged = state_.is_diverged && !state_.awaits_full_state,
               .diverged_tick = state_.awaits_full_state ? state_.simulated_tick + 1 : 0,
-              .is_game_outdated = state_.is_game_outdated,
+              .game_readiness = state_.game_readiness,
               .is_catching_up = catch_up_.is_catching_up(),
               .has_load_failed = state_.has_load_failed,
               .first_event = state_.first_event,
@@ -202,8 +202,8 @@ void Standby::handle_query(const ReplicaEndpoint& sender, const TakeoverQuery& q
   const FrameLog& log = state_.log;
   TakeoverReply reply{.has_lost_primary = has_lost_primary(now),
                       .is_sealed = state_.is_sealed(),
-                      .is_diverged = state_.is_diverged,
-                      .is_game_outdated = state_.is_game_outdated,
+                      .is_diverged = !state_.has_usable_state(),
+                      .is_game_outdated = is_outdated(state_.game_readiness),
                       .first_event = state_.first_event,
                       .start_offset = log.get_start().offset,
                       .last_position = log.get_last_position(),
@@ -230,6 +230,9 @@ void Standby::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoi
 void Standby::handle_stall_notice(ReplicaId sender, const StallNotice& notice, TimePoint now) {
   if (sender == state_.config.primary.id && notice.term == state_.config.term) {
     primary_.record_message(/*is_idle=*/true, now);
+    if (notice.restoring_standby_id == state_.get_id()) {
+      state_.restore_request = {notice.term, notice.tick};
+    }
   }
 }
 
@@ -275,8 +278,8 @@ void Standby::poll_seeder(TimePoint now) {
 // an overloaded worker it would cause further takeovers.
 bool Standby::is_takeover_cheap() const {
   return !seeder_ && state_.config.standbys.size() > 1 && !state_.is_diverged &&
-         !state_.is_game_outdated && !state_.needs_restore && !catch_up_.is_catching_up() &&
-         !state_.rank.is_behind && state_.rank.get_load() < 1;
+         !is_outdated(state_.game_readiness) && !state_.needs_restore &&
+         !catch_up_.is_catching_up() && !state_.rank.is_behind && state_.rank.get_load() < 1;
 }
 
 bool Standby::has_lost_primary(TimePoint now) const {

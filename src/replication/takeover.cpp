@@ -90,7 +90,7 @@ void Takeover::update_peer_exclusion(TimePoint now) {
   const Duration timeout =
       state_.options.failure_timeout / 2 + state_.channel.get_monitor().get_round_trip_time();
   const bool is_excluded = (peer->is_terminated || silence_start <= now - timeout) &&
-                           !state_.is_diverged &&
+                           state_.has_usable_state() &&
                            state_.log.get_last_tick() >= state_.config.min_tick;
   if (is_excluded != excluded_peer_.has_value()) {
     std::swap(peer_, excluded_peer_);
@@ -123,7 +123,8 @@ void Takeover::start_sealing(TimePoint now) {
 
 void Takeover::update_selection(TimePoint now) {
   if (peer_ && has_sealed_all() && peer_->log->last_position.tick == state_.log.get_last_tick() &&
-      can_lead() && !state_.is_game_outdated && peer_->first_event == state_.first_event &&
+      can_lead() && !is_outdated(state_.game_readiness) &&
+      peer_->first_event == state_.first_event &&
       selection_.update_decision(state_.make_bid(get_decision())) &&
       selection_.get_decision() == TakeoverBid::Decision::kDeclined) {
     query_time_ = now;
@@ -204,7 +205,7 @@ Tick Takeover::get_longest_tick() const {
 
 bool Takeover::can_lead() const {
   const bool has_all_frames = fetched_frames_->get_last_tick() >= get_longest_tick();
-  return !state_.is_diverged && get_longest_tick() >= state_.config.min_tick &&
+  return state_.has_usable_state() && get_longest_tick() >= state_.config.min_tick &&
          (has_all_frames ||
           (!peer_->is_terminated && peer_->log->start_offset <= fetched_frames_->get_end_offset()));
 }
@@ -235,7 +236,8 @@ void Takeover::propose_if_ready(const PrimaryMonitor& primary, TimePoint now) {
       is_peer_answering(now) ? kAnsweringPeerPreferenceDelay : kPreferenceDelay;
   const Tick longest_tick = get_longest_tick();
   // Simulating its whole log first shows that this replica has not diverged.
-  if (!can_lead() || state_.is_game_outdated || fetched_frames_->get_last_tick() < longest_tick ||
+  if (!can_lead() || is_outdated(state_.game_readiness) ||
+      fetched_frames_->get_last_tick() < longest_tick ||
       state_.simulated_tick < state_.log.get_last_tick() ||
       (is_peer_preferred() && now - *sealed_all_time_ < preference_delay)) {
     return;

@@ -145,42 +145,81 @@ TEST_F(GameKnownIssueTest, CrashOnAnotherThreadDuringAnInputRemovesNoPlayer) {
       [&] { EXPECT_EQ(get_client().get_disconnect_reason(), DisconnectReason::kNone); });
 }
 
-TEST_F(GameKnownIssueTest, MatchWhoseReplicasHaveLostTheirGamesIsAbortedAfterItsPrimaryFails) {
+using GameRecoveryTest = GameKnownIssueTest;
+
+TEST_F(GameRecoveryTest, MatchWhoseReplicasHaveLostTheirGamesIsAbortedAfterItsPrimaryFails) {
   spec.standby_count = 1;
   control.save_padding_bytes = 300'000;
   start_playing();
   control.first_crash_tick = get_client().get_view().get_tick() + 30;
   control.remaining_crash_count = 2;
-  cluster->run_for(2s);
-  ASSERT_EQ(count_events(NodeEventKind::kGameCrashed), 2);
+  ASSERT_TRUE(
+      cluster->run_until([&] { return count_events(NodeEventKind::kGameCrashed) == 2; }, 2s));
+  cluster->run_for(200ms);
+  ASSERT_EQ(get_config().phase, MatchPhase::kRunning);
   get_node(get_config().primary).kill();
   const Tick tick = get_client().get_view().get_tick();
   cluster->run_for(kMaxGameLoadTime + 10s);
   ASSERT_EQ(get_client().get_view().get_tick(), tick);
-  expect_known_failure([&] { EXPECT_EQ(get_config().phase, MatchPhase::kAborted); });
+  EXPECT_EQ(get_config().phase, MatchPhase::kAborted);
 }
 
-TEST_F(GameKnownIssueTest, StandaloneMatchSurvivesOneCrashInSave) {
+TEST_F(GameRecoveryTest, PrimaryAbortsAMatchWhoseReplicasHaveLostTheirGamesWithinSeconds) {
+  spec.standby_count = 1;
+  control.save_padding_bytes = 300'000;
+  start_playing();
+  control.first_crash_tick = get_client().get_view().get_tick() + 30;
+  control.remaining_crash_count = 2;
+  cluster->run_for(3s);
+  ASSERT_EQ(count_events(NodeEventKind::kGameCrashed), 2);
+  EXPECT_EQ(get_config().phase, MatchPhase::kAborted);
+}
+
+TEST_F(GameRecoveryTest, StandaloneMatchSurvivesOneCrashInSave) {
   control.save_padding_bytes = 64 << 10;
   start_playing({.cluster = {.node_count = 1}, .is_standalone = true});
   control.crashing_call = GameCall::kSave;
   control.remaining_crash_count = 1;
   cluster->run_for(2s);
   ASSERT_EQ(count_events(NodeEventKind::kGameCrashed), 1);
-  expect_known_failure([&] { EXPECT_EQ(count_events(NodeEventKind::kMatchAborted), 0); });
+  EXPECT_EQ(count_events(NodeEventKind::kMatchAborted), 0);
 }
 
-TEST_F(GameKnownIssueTest, SuccessorThatHangsInSetLevelPassesTheMatchOn) {
+TEST_F(GameRecoveryTest, SuccessorThatHangsInSetLevelPassesTheMatchOn) {
   is_deterministic = false;
   start_playing();
   change_level("harbour");
   control.handle_set_level = [this] { get_node(get_config().primary).stop_games(); };
   const bool has_resumed = kill_primary_and_wait_for_view();
   ASSERT_FALSE(control.handle_set_level);
-  expect_known_failure([&] { EXPECT_TRUE(has_resumed); });
+  EXPECT_TRUE(has_resumed);
 }
 
-TEST_F(GameKnownIssueTest, CrashOfAStandbyDoesNotMakeALargeGameSaveInEveryTick) {
+TEST_F(GameRecoveryTest, RestoreThatIsSlowOnEveryNodeCausesNoHandover) {
+  is_deterministic = false;
+  start_playing({.cluster = {.node_count = 4}, .costs = {.game_restore = 3s}});
+  ASSERT_FALSE(kill_primary_and_wait_for_view());
+  const Tick tick = get_client().get_view().get_tick();
+  EXPECT_TRUE(
+      cluster->run_until([&] { return get_client().get_view().get_tick() > tick; }, 1500ms));
+  cluster->run_for(5s);
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 1);
+}
+
+TEST_F(GameRecoveryTest, StandbyThatLosesItsProcessHasNotDivergedAndReturnsToInputFrames) {
+  control.save_padding_bytes = 300'000;
+  start_playing();
+  ASSERT_LT(count_saves(1s), 20);
+  const MatchConfig config = get_config();
+  get_node(config.standbys.at(0)).kill_games();
+  cluster->run_for(4s);
+  ASSERT_EQ(count_events(NodeEventKind::kGameCrashed), 1);
+  EXPECT_EQ(count_events(NodeEventKind::kStandbyDiverged), 0);
+  EXPECT_EQ(get_config().standbys, config.standbys);
+  EXPECT_LT(count_saves(1s), 20);
+}
+
+TEST_F(GameRecoveryTest, CrashOfAStandbyDoesNotMakeALargeGameSaveInEveryTick) {
   control.save_padding_bytes = kMaxSavedStateBytes;
   start_playing();
   ASSERT_LT(count_saves(1s), 10);
@@ -188,20 +227,20 @@ TEST_F(GameKnownIssueTest, CrashOfAStandbyDoesNotMakeALargeGameSaveInEveryTick) 
   cluster->run_for(2s);
   ASSERT_EQ(count_events(NodeEventKind::kGameCrashed), 1);
   const int save_count = count_saves(1s);
-  expect_known_failure([&] { EXPECT_LT(save_count, 10); });
+  EXPECT_LT(save_count, 10);
 }
 
-TEST_F(GameKnownIssueTest, FailoverAfterAChangeToStateFramesWaitsForNoLevel) {
+TEST_F(GameRecoveryTest, FailoverAfterAChangeToStateFramesWaitsForNoLevel) {
   start_playing();
   change_level("harbour");
   // After 1 s of costly ticks, each standby loads an unused instance, which lacks the level.
   set_all_conditions({.extra_tick_cost = 2ms, .extra_load_cost = kLoadTime});
   cluster->run_for(kLoadTime + 1500ms);
   const bool has_resumed = kill_primary_and_wait_for_view();
-  expect_known_failure([&] { EXPECT_TRUE(has_resumed); });
+  EXPECT_TRUE(has_resumed);
 }
 
-TEST_F(GameKnownIssueTest, StandbyThatJoinsDuringALevelLoadNeitherTimesOutNorDiverges) {
+TEST_F(GameRecoveryTest, StandbyThatJoinsDuringALevelLoadNeitherTimesOutNorDiverges) {
   control.save_padding_bytes = 64 << 10;
   start_playing();
   change_level("harbour");
@@ -213,14 +252,33 @@ TEST_F(GameKnownIssueTest, StandbyThatJoinsDuringALevelLoadNeitherTimesOutNorDiv
   get_node(get_config().standbys.at(0)).start_drain();
   cluster->run_for(4 * kLoadTime);
   ASSERT_EQ(get_config().phase, MatchPhase::kRunning);
-  expect_known_failure([&] {
-    EXPECT_EQ(count_events(NodeEventKind::kGameCrashed), 0);
-    EXPECT_EQ(count_events(NodeEventKind::kStandbyDiverged), 0);
-  });
+  EXPECT_EQ(count_events(NodeEventKind::kGameCrashed), 0);
+  EXPECT_EQ(count_events(NodeEventKind::kStandbyDiverged), 0);
+}
+
+TEST_F(GameRecoveryTest, NewMatchWithOneStandbyHasItsReserveInstanceFromTheStart) {
+  is_deterministic = false;
+  start_playing({.cluster = {.node_count = 3}});
+  set_all_conditions({.extra_load_cost = kLoadTime + 2s});
+  spec = make_test_spec("new");
+  spec.standby_count = 1;
+  const MatchSummary match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+  const Client& client = join_match({"new", "bob"}).get_client();
+  cluster->run_for(500ms);
+  get_node(match.primary)
+      .set_conditions({.blocks_client_output = true, .extra_load_cost = kLoadTime + 2s});
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return cluster->get_record("new").config.primary == match.standbys.at(0); }, 1s));
+  set_all_conditions({.extra_load_cost = kLoadTime + 2s});
+  cluster->run_for(200ms);
+  get_node(match.standbys.at(0)).kill();
+  cluster->run_for(50ms);
+  const Tick tick = client.get_view().get_tick();
+  EXPECT_TRUE(cluster->run_until([&] { return client.get_view().get_tick() > tick; }, 1950ms));
 }
 
 // With its round trip, a tick takes the 80 us that it does in a real process.
-TEST_F(GameKnownIssueTest, FailoverOfASmallDeterministicGameWaitsForNoRestore) {
+TEST_F(GameRecoveryTest, FailoverOfASmallDeterministicGameWaitsForNoRestore) {
   start_playing(
       {.cluster = {.node_count = 4}, .costs = {.game_round_trip = 25us, .game_restore = 3s}});
   cluster->run_for(5s);

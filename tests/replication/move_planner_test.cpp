@@ -130,7 +130,8 @@ TEST_F(MovePlannerTest, TakeoverIsAllowedOnlyForABadLinkAndAStandbyThatCanLead) 
   standbys[0].is_responsive = standbys[1].is_responsive = false;
   EXPECT_TRUE(plan_move({.suspect = Suspect::kPrimary, .standbys = standbys}).allows_takeover);
   EXPECT_FALSE(plan_move({.fault = kLeaving, .standbys = standbys}).allows_takeover);
-  standbys[0].health.is_game_outdated = standbys[1].health.is_catching_up = true;
+  standbys[0].health.game_readiness = GameReadiness::kOutdated;
+  standbys[1].health.is_catching_up = true;
   EXPECT_FALSE(plan_move({.suspect = Suspect::kPrimary, .standbys = standbys}).allows_takeover);
 }
 

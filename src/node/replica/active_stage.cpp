@@ -45,6 +45,7 @@ void ActiveStage::poll_game() {
   const std::optional<GameCrashReport> crash = game_.poll();
   const Match& match = runner_.get_match();
   replica_.set_tick_running(pipeline_.is_leading() && game_.is_tick_started());
+  replica_.set_restore_overdue(game_.is_restore_overdue());
   if (crash && pipeline_.is_leading() && !match.is_over() && !match.get_abort()) {
     if (std::optional<MatchAbort> abort = crash_handler_.handle_crash(*crash)) {
       abort_match(*std::move(abort));
@@ -54,7 +55,7 @@ void ActiveStage::poll_game() {
     follower_.handle_crash(crash->cause);
   } else if (was_busy && !game_.is_busy()) {
     batch_.start();
-    replica_.set_game_outdated(game_.is_outdated());
+    follower_.report_readiness();
     replica_.handle_timeout(context_.get_now());
   }
 }
@@ -114,7 +115,7 @@ void ActiveStage::update_leadership() {
   } else if (game_.is_unused() && !game_.is_busy() && replica_.can_append_frame() &&
              crash_handler_.may_restore_game() && game_.confirm_liveness()) {
     game_.start_restore(/*requires_equal_bytes=*/false);
-    replica_.set_game_outdated(true);
+    follower_.report_readiness();
   }
   if (!match.has_failed() && !match.is_over() && !match.get_abort()) {
     if (std::optional<MatchAbort> abort = crash_handler_.poll_lost_game()) {
@@ -222,7 +223,7 @@ MatchTask ActiveStage::select_next_task(TimePoint timer_deadline) {
 std::optional<TaskWork> ActiveStage::run_task(MatchTask::Kind kind) {
   switch (kind) {
     case MatchTask::Kind::kTick:
-      runner_.get_frame_kind_policy().record_divergence(replica_.get_diverged_tick());
+      runner_.get_frame_kind_policy().record_request(replica_.get_full_state_request());
       runner_.set_level_outcome(level_change_.poll_outcome());
       pipeline_.start_tick(crash_handler_.get_crashes());
       return game_.has_tick_outputs() ? finish_tick() : TaskWork{Activity::kPrimaryTick, 0};

@@ -7,6 +7,8 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kHandoverTimeout = 500ms;
+// A standby that reports a lost game may have a state frame that it has not applied yet.
+constexpr Duration kRecoveryTimeout = 1s;
 
 struct CrashCause {
   PlayerIndex key = kNoPlayer;  // For GameCrash::player.
@@ -109,9 +111,11 @@ std::optional<MatchAbort> CrashHandler::poll_lost_game() {
   if (!runner_.get_game().is_lost() || context_.replica.get_role() != ReplicaRole::kPrimary) {
     loss_time_ = kNever;
   } else if (loss_time_ == kNever) {
-    loss_time_ = now;
+    loss_time_ = successor_time_ = now;
     context_.replica.request_crash_handover(get_crashes(), now);
-  } else if (now - loss_time_ >= kMaxGameLoadTime) {
+  } else if (context_.replica.has_possible_successor() && now - loss_time_ < kMaxGameLoadTime) {
+    successor_time_ = now;
+  } else if (now - successor_time_ >= kRecoveryTimeout || now - loss_time_ >= kMaxGameLoadTime) {
     return MatchAbort{MatchAbort::Cause::kGameCrash,
                       "the game crashed, and no standby could take the match"};
   }

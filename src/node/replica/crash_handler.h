@@ -31,6 +31,7 @@ class CrashHandler {
   std::vector<GameCrash> crashes_;
   TimePoint crash_time_ = TimePoint::min();
   TimePoint loss_time_ = kNever;  // Since when MatchGame::is_lost holds.
+  TimePoint successor_time_;  // When another replica last had the game's state, during that loss.
 };
 
 }  // namespace tickwire

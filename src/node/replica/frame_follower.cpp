@@ -19,10 +19,10 @@ void FrameFollower::poll() {
          get_frame_kind(*search_tick_) != FrameKind::kFullState) {
     ++*search_tick_;
   }
-  if (reserve_game_ && needs_unused_game()) {
-    handle_loaded_game(std::move(reserve_game_));
+  if (spare_game_) {
+    poll_spare_game();
   }
-  if (!loader_.is_loading() && (needs_unused_game() || needs_reserve_game())) {
+  if (!spare_game_ && !loader_.is_loading() && (needs_unused_game() || needs_reserve_game())) {
     has_started_reserve_load_ |= !needs_unused_game();
     loader_.start_load([this](LoadedGame game) {
       handle_loaded_game(std::move(game));
@@ -30,11 +30,35 @@ void FrameFollower::poll() {
     });
   }
   if (game_.is_unused() && !game_.is_busy() && runner_.get_match().has_saved_state() &&
-      is_input_frame_next()) {
-    game_.start_restore(/*requires_equal_bytes=*/true);
+      (is_input_frame_next() || (replica_.is_restore_requested() && !game_.is_outdated()))) {
+    game_.start_restore(/*requires_equal_bytes=*/is_input_frame_next());
   }
-  replica_.set_game_outdated(game_.is_outdated());
+  report_readiness();
   replica_.set_needs_restore(!game_.is_current() && !runner_.get_match().is_deterministic());
+}
+
+void FrameFollower::poll_spare_game() {
+  spare_game_->poll();
+  if (!needs_unused_game()) {
+    if (!has_started_reserve_load_ && !game_.is_busy()) {
+      spare_game_.reset();
+    }
+  } else if (spare_game_->is_idle() &&
+             (game_.is_outdated() || spare_game_->has_finished_loading())) {
+    install_game(std::exchange(spare_game_, nullptr)->take_instance());
+  }
+}
+
+// A divergence also ends the instance, but it fails the match first.
+void FrameFollower::report_readiness() {
+  using enum GameReadiness;
+  if (game_.is_lost() && (has_lost_state_ || !runner_.get_match().has_failed())) {
+    replica_.set_game_readiness(kLost);
+  } else {
+    replica_.set_game_readiness(game_.is_outdated() ? kOutdated
+                                : game_.is_unused() ? kUnused
+                                                    : kCurrent);
+  }
 }
 
 // An instance that keeps crashing on an input frame is no longer needed after the full state.
@@ -81,7 +105,8 @@ bool FrameFollower::needs_unused_game() const {
     return role == ReplicaRole::kStandby || role == ReplicaRole::kPrimary ||
            (role == ReplicaRole::kFinished && is_input_frame_next());
   }
-  return role == ReplicaRole::kStandby && match.can_replace_game() && !is_input_frame_next();
+  return role == ReplicaRole::kStandby && match.can_replace_game() && !is_input_frame_next() &&
+         !replica_.is_restore_requested();
 }
 
 // A standby without a game stays listed only if no other worker can replace it.
@@ -101,19 +126,27 @@ bool FrameFollower::needs_reserve_game() const {
 }
 
 void FrameFollower::handle_loaded_game(LoadedGame game) {
-  if (has_failed_ || !needs_unused_game()) {
-    if (game.is_ok() && has_started_reserve_load_) {
-      reserve_game_ = *std::move(game);
-    }
-  } else if (!game.is_ok()) {
+  if (has_failed_) {
+    return;
+  }
+  has_started_reserve_load_ |= needs_reserve_game() && !needs_unused_game();
+  if (game.is_ok()) {
+    spare_game_ =
+        std::make_unique<SpareGame>(runner_.get_match(), *std::move(game), handle_change_);
+    poll_spare_game();
+  } else if (needs_unused_game()) {
     load_retry_time_ = context_.get_now() + kLoadRetryDelay;
     report_load_failure(game.get_status());
-  } else if ((*game)->traits.get_capacities() != runner_.get_match().get_capacities()) {
+  }
+}
+
+void FrameFollower::install_game(std::unique_ptr<GameInstance> game) {
+  if (game->traits.get_capacities() != runner_.get_match().get_capacities()) {
     stop_following();
     replica_.set_diverged("create_match returned other MatchSetup::capacities than on the primary",
                           context_.get_now());
   } else {
-    game_.set_instance(*std::move(game));
+    game_.set_instance(std::move(game));
     has_started_reserve_load_ = false;
     load_retry_time_ = kNever;
     if (std::exchange(has_load_failed_, false)) {
@@ -134,10 +167,13 @@ void FrameFollower::apply_next_frame() {
   const std::uint64_t seat_change_count = match.get_seat_table().get_change_count();
   const Tick previous_tick = runner_.get_tick();
   const bool is_recovery = search_tick_.has_value();
+  const bool was_game_lost = game_.is_lost() && !match.has_failed();
   const Status status = is_recovery
                             ? recover_state()
                             : runner_.apply_frame(replica_.get_frame(runner_.get_tick() + 1));
+  has_lost_state_ = !status.is_ok() && was_game_lost;
   if (!status.is_ok()) {
+    report_readiness();
     if (is_recovery || has_load_failed_ || replica_.get_role() != ReplicaRole::kStandby) {
       stop_following();
       replica_.set_diverged(status.get_message(), context_.get_now());
@@ -168,7 +204,7 @@ Status FrameFollower::recover_state() {
 
 void FrameFollower::report_progress() {
   if (!has_failed_ && !search_tick_) {
-    replica_.set_game_outdated(game_.is_outdated());
+    report_readiness();
     replica_.set_simulated_tick(runner_.get_tick(), context_.get_now());
   }
 }
@@ -186,6 +222,7 @@ std::vector<Bytes> FrameFollower::copy_unapplied_frames() const {
 void FrameFollower::stop_following() {
   frames_at_failure_ = copy_unapplied_frames();
   has_failed_ = true;
+  spare_game_.reset();
 }
 
 }  // namespace tickwire

@@ -4,6 +4,7 @@
 
 #include "node/replica/game_loader.h"
 #include "node/replica/match_runner.h"
+#include "node/replica/spare_game.h"
 #include "replication/replica.h"
 
 namespace tickwire {
@@ -21,8 +22,10 @@ class FrameFollower {
 
   // Call whenever the replica may have changed.
   void poll();
-  // Installs the instance if the match needs one. Requires that the replica has its initial
-  // checkpoint.
+  // Reports the game's readiness to the replica.
+  void report_readiness();
+  // Installs the instance, or keeps it as a spare, if the match needs one. Requires that the
+  // replica has its initial checkpoint.
   void handle_loaded_game(LoadedGame game);
   // For a replica that does not lead.
   void handle_crash(const Status& cause);
@@ -44,6 +47,8 @@ class FrameFollower {
   [[nodiscard]] bool needs_unused_game() const;
   [[nodiscard]] bool needs_reserve_game() const;
   [[nodiscard]] bool may_retry_load() const;
+  void poll_spare_game();
+  void install_game(std::unique_ptr<GameInstance> game);
   void notify_change() const;
   Status recover_state();
   void report_progress();
@@ -58,8 +63,10 @@ class FrameFollower {
   std::function<void()> handle_change_;
   // Set from a divergence until the recovery: the last tick that was searched for a full state.
   std::optional<Tick> search_tick_;
-  // An unused instance that a primary with one standby keeps for the time after its handover.
-  std::unique_ptr<GameInstance> reserve_game_;
+  bool has_lost_state_ = false;  // The cause of that search is a lost game, and no divergence.
+  // Replaces a current instance once it has the match's levels. A primary with one standby keeps it
+  // as the reserve for the time after its handover.
+  std::unique_ptr<SpareGame> spare_game_;
   bool has_started_reserve_load_ = false;
   int crash_count_ = 0;  // Since the game last simulated a tick.
   bool has_load_failed_ = false;

@@ -35,9 +35,13 @@ void FrameKindPolicy::select_kind(Frame& frame) {
     vote_count_ = 0;
     uses_state = !uses_state;
   }
-  frame.has_diverged = match_.has_diverged() || diverged_tick_ != 0;
-  if (diverged_tick_ > full_state_tick_) {
-    full_state_tick_ = frame.tick;
+  frame.has_diverged = match_.has_diverged() || request_.has_diverged;
+  const bool needs_full_state = request_.tick > full_state_tick_;
+  full_state_tick_ = needs_full_state ? frame.tick : full_state_tick_;
+  if (match_.is_deterministic() && match_.get_last_saved_size() > kMaxSavedStateBytes) {
+    return;  // The game would save its state, and the frame would still become an input frame.
+  }
+  if (needs_full_state) {
     frame.kind = FrameKind::kFullState;
   } else if (uses_state || frame.has_diverged || !match_.is_deterministic()) {
     frame.kind = FrameKind::kState;

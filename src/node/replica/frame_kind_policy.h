@@ -4,6 +4,7 @@
 
 #include "common/time.h"
 #include "match/match.h"
+#include "replication/game_readiness.h"
 
 namespace tickwire {
 
@@ -15,8 +16,9 @@ struct TickCost {
   std::optional<Duration> game_time{};
 };
 
-// A game that is not deterministic, or has diverged, always gets state frames. Any other starts
-// with them, and then gets the kind that costs the cluster less CPU time.
+// A game that is not deterministic always gets state frames, and so does one that has diverged
+// while its saved state fits them. Any other starts with them, and then gets the kind that costs
+// the cluster less CPU time.
 class FrameKindPolicy {
  public:
   // `match` must outlive the policy.
@@ -32,8 +34,10 @@ class FrameKindPolicy {
   [[nodiscard]] bool lacks_full_state(const Frame& frame) const {
     return frame.tick == full_state_tick_ && frame.kind != FrameKind::kFullState;
   }
-  // Reports that a standby could not reproduce `tick`, and waits for the full state. Ignores 0.
-  void record_divergence(Tick tick) { diverged_tick_ = std::max(diverged_tick_, tick); }
+  void record_request(const FullStateRequest& request) {
+    request_.tick = std::max(request_.tick, request.tick);
+    request_.has_diverged |= request.has_diverged;
+  }
 
  private:
   const Match& match_;
@@ -45,7 +49,7 @@ class FrameKindPolicy {
   // Rises with each tick for which the other kind would have been cheaper, and falls with any
   // other.
   int vote_count_ = 0;
-  Tick diverged_tick_ = 0;
+  FullStateRequest request_;  // The union of all so far.
   Tick full_state_tick_ = 0;
 };
 

@@ -66,6 +66,11 @@ void GameInstance::start_request(const GameRequest& request) {
   }
 }
 
+void GameInstance::start_level_request(const LevelState& levels, Tick tick) {
+  const LoadLevelRequest request = level_loads.make_request(levels, tick);
+  request.waits ? start_slow_request(request) : start_request(request);
+}
+
 bool GameInstance::poll_process(Duration max_wait) {
   const std::optional<Result<ByteSpan>> response =
       process_ ? process_->poll_response(max_wait) : std::nullopt;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "match/game_protocol.h"
+#include "node/replica/level_loads.h"
 #include "node/services/worker_context.h"
 
 namespace tickwire {
@@ -24,6 +25,8 @@ class GameInstance {
   // for at most WorkerOptions::max_game_wait.
   void start_slow_request(const GameRequest& request);
   void start_request(const GameRequest& request);
+  // Starts the request of LevelLoads::make_request, which is slow if it waits.
+  void start_level_request(const LevelState& levels, Tick tick);
   [[nodiscard]] bool has_response() const { return response_.has_value(); }
   // Returns the body, valid until the next request, or the game's error. Reports the game's log
   // messages as events of `term`.
@@ -39,6 +42,7 @@ class GameInstance {
 
   // Set by GameLoader.
   GameTraits traits;
+  LevelLoads level_loads;
 
  private:
   struct PendingRequest {

@@ -8,6 +8,10 @@
 namespace tickwire {
 namespace {
 
+// If the first load of a match with one standby takes longer, the reserve instance loads beside it,
+// although only its result tells whether the game needs one. The standby's load starts as late.
+constexpr Duration kReserveLoadDelay = 250ms;
+
 NodeEventKind to_node_event_kind(ReplicaEventKind kind) {
   constexpr std::array kKinds{
       NodeEventKind::kTakeoverStarted, NodeEventKind::kReconfigurationStarted,
@@ -37,13 +41,22 @@ HostedMatch::HostedMatch(const ReplicaServices& services, const ReplicaDescripti
 void HostedMatch::load_game() {
   loader_.start_load([this](LoadedGame game) {
     replica_.finish_game_load(game.get_status(), worker_.get_now());
-    if (ActiveStage* const active = find_active_stage()) {
-      active->get_follower().handle_loaded_game(std::move(game));
-    } else if (game.is_ok()) {
-      std::get<LoadingStage>(stage_).unused_game = *std::move(game);
-    }
-    poll_replica();
+    pass_loaded_game(std::move(game));
   });
+}
+
+void HostedMatch::load_reserve_game() {
+  reserve_load_time_ = kNever;
+  loader_.start_load([this](LoadedGame game) { pass_loaded_game(std::move(game)); });
+}
+
+void HostedMatch::pass_loaded_game(LoadedGame game) {
+  if (ActiveStage* const active = find_active_stage()) {
+    active->get_follower().handle_loaded_game(std::move(game));
+  } else if (game.is_ok()) {
+    std::get<LoadingStage>(stage_).unused_game = *std::move(game);
+  }
+  poll_replica();
 }
 
 void HostedMatch::create_match(std::function<TimePoint()> choose_start_time) {
@@ -56,9 +69,18 @@ void HostedMatch::load_match() {
     return;
   }
   replica_.record_game_load_start(worker_.get_now());
-  loader_.start_match([this](Result<LoadedMatch> loaded, std::unique_ptr<GameInstance> game) {
+  reserve_load_time_ = spec_.standby_count == 1 ? worker_.get_now() + kReserveLoadDelay : kNever;
+  start_loader_.start_match([this](Result<LoadedMatch> loaded, std::unique_ptr<GameInstance> game) {
+    reserve_load_time_ = kNever;
+    std::unique_ptr<GameInstance> reserve_game =
+        std::move(std::get<LoadingStage>(stage_).unused_game);
     if (loaded.is_ok()) {
       start_active_stage(std::move(*loaded), std::move(game));
+      if (runner_->get_match().is_deterministic()) {
+        loader_.cancel();
+      } else if (reserve_game) {
+        find_active_stage()->get_follower().handle_loaded_game(std::move(reserve_game));
+      }
     } else {
       creation_->record_load_failure();
     }
@@ -86,7 +108,7 @@ void HostedMatch::load_initial_checkpoint(Bytes checkpoint, Tick tick) {
         } else {
           context_.report_event(NodeEventKind::kStandbyDiverged, loaded.get_status().get_message());
         }
-        replica_.set_game_outdated(true);
+        replica_.set_game_readiness(GameReadiness::kOutdated);
         replica_.finish_checkpoint_load(loaded.get_status(), worker_.get_now());
         if (game) {
           find_active_stage()->get_follower().handle_loaded_game(std::move(game));
@@ -111,7 +133,9 @@ void HostedMatch::start_active_stage(LoadedMatch loaded,
 }
 
 void HostedMatch::close() {
+  reserve_load_time_ = kNever;
   loader_.cancel();
+  start_loader_.cancel();
   checkpoint_loader_.cancel();
   ActiveStage* const active = find_active_stage();
   if (active == nullptr) {
@@ -163,6 +187,9 @@ void HostedMatch::prefetch_state() const {
 }
 
 void HostedMatch::poll_replica() {
+  if (creation_ && worker_.get_now() >= reserve_load_time_) {
+    load_reserve_game();
+  }
   if (creation_ && creation_->poll_outcome(voter_->get_durable_revision() > 0)) {
     creation_.reset();
   }

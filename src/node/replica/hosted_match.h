@@ -112,7 +112,7 @@ class HostedMatch final : private WorkerReplicaHost {
  private:
   // Until the initial checkpoint has been loaded.
   struct LoadingStage {
-    std::unique_ptr<GameInstance> unused_game;  // From the end of `load_game` on.
+    std::unique_ptr<GameInstance> unused_game;  // From the end of `loader_`'s load on.
   };
   struct DiscardedStage {};
 
@@ -129,6 +129,8 @@ class HostedMatch final : private WorkerReplicaHost {
   bool reaches_most_clients() override;
   Connectivity get_connectivity() override;
 
+  void load_reserve_game();
+  void pass_loaded_game(LoadedGame game);
   void start_active_stage(LoadedMatch loaded, std::unique_ptr<GameInstance> started_game = nullptr);
   void close();
   void write_outbox_file(ActiveStage& active);
@@ -149,12 +151,14 @@ class HostedMatch final : private WorkerReplicaHost {
   ReplicaContext context_{worker_, id_, spec_, replica_, [this] { poll_replica(); }};
   QuorumReads quorum_reads_{replica_, worker_.options.failure_timeout};
   GameLoader loader_{worker_, spec_};
+  GameLoader start_loader_{worker_, spec_};  // The reserve instance may load meanwhile.
   GameLoader checkpoint_loader_{worker_,
                                 spec_};  // The initial checkpoint may arrive while the game loads.
   std::unique_ptr<MatchRunner> runner_;  // In the active and closing stages.
   std::variant<LoadingStage, ActiveStage, ClosingStage, DiscardedStage> stage_;
   // On the first primary. It overlaps the active stage, which seeds the first standbys.
   std::optional<MatchCreation> creation_;
+  TimePoint reserve_load_time_ = kNever;  // Only until the first instance has started.
   int snapshot_rate_limit_ = kMaxTickRate;
 };
 

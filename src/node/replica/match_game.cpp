@@ -27,8 +27,7 @@ void MatchGame::set_instance(std::unique_ptr<GameInstance> instance, bool is_sta
   is_unused_ = !is_started;
   heartbeat_time_ = context_.get_now() + kHeartbeatInterval;
   heartbeat_response_time_ = TimePoint::min();
-  level_outcomes_.clear();
-  level_poll_tick_.reset();
+  required_level_ = {};
   call_ = Call::kNone;
   match_.set_game_traits(instance_->traits.to_setup(relevance_));
 }
@@ -61,7 +60,7 @@ std::optional<GameCrashReport> MatchGame::poll() {
   }
   // Another instance, or another node, may be able to load it.
   if (lacks_level() && !is_busy()) {
-    if (const auto outcome = find_level_outcome(match_.get_levels().current)) {
+    if (const auto outcome = find_level_outcome(get_required_level())) {
       instance_.reset();
       return GameCrashReport{{StatusCode::kInternal, *outcome}};
     }
@@ -74,7 +73,7 @@ Status MatchGame::handle_response(Call call, ByteSpan body) {
     needs_saved_state_ = false;
     match_.set_saved_state(body);
   } else if (call == Call::kLevel) {
-    return handle_level_response(body);
+    return instance_->level_loads.handle_response(body);
   } else if (call == Call::kHeartbeat) {
     heartbeat_response_time_ = context_.get_now();
   } else if (call == Call::kSelect) {
@@ -96,45 +95,22 @@ Status MatchGame::handle_response(Call call, ByteSpan body) {
   return {};
 }
 
-Status MatchGame::handle_level_response(ByteSpan body) {
-  std::optional<LevelOutcome> outcome;
-  if (!deserialize(body, outcome) || (outcome && outcome->size() > kMaxLevelOutcomeBytes)) {
-    return make_invalid_response_error("outcome of a level load");
-  }
-  if (outcome) {
-    level_outcomes_[polled_level_] = *std::move(outcome);
-  }
-  return {};
-}
-
 std::optional<LevelOutcome> MatchGame::find_level_outcome(const LevelId& level) const {
-  const auto entry = level_outcomes_.find(level);
-  return instance_ && entry != level_outcomes_.end() ? std::optional(entry->second) : std::nullopt;
+  return instance_ ? instance_->level_loads.find_outcome(level) : std::nullopt;
 }
 
-bool MatchGame::lacks_level() const {
-  const LevelId& level = match_.get_levels().current;
-  return is_unused() && !level.is_null() && find_level_outcome(level) != LevelOutcome();
-}
-
-bool MatchGame::is_level_poll_due() const {
-  const LevelId& level = match_.get_levels().requested;
-  return !level.is_null() && level_poll_tick_ != match_.get_tick() &&
-         !level_outcomes_.contains(level);
+bool MatchGame::require_requested_level() {
+  required_level_ = match_.get_levels().requested;
+  if (lacks_level() && !find_level_outcome(required_level_)) {
+    start_level_request();
+  }
+  return !lacks_level();
 }
 
 void MatchGame::start_level_request() {
-  const LevelState& levels = match_.get_levels();
-  std::erase_if(level_outcomes_, [&](const auto& entry) { return !levels.contains(entry.first); });
   call_ = Call::kLevel;
-  if (lacks_level()) {
-    polled_level_ = levels.current;
-    instance_->start_slow_request(LoadLevelRequest{levels, /*waits=*/true});
-  } else {
-    polled_level_ = levels.requested;
-    level_poll_tick_ = match_.get_tick();
-    instance_->start_request(LoadLevelRequest{levels});
-  }
+  instance_->start_level_request({get_required_level(), match_.get_levels().requested},
+                                 match_.get_tick());
 }
 
 bool MatchGame::confirm_liveness() {
@@ -148,9 +124,15 @@ bool MatchGame::confirm_liveness() {
 void MatchGame::start_restore(bool requires_equal_bytes) {
   is_unused_ = false;
   call_ = Call::kRestore;
+  restore_start_time_ = context_.get_now();
   const Bytes section = match_.save_state_section();
   instance_->start_slow_request(
       RestoreGameRequest{match_.get_tick(), section, requires_equal_bytes});
+}
+
+bool MatchGame::is_restore_overdue() const {
+  const Duration timeout = context_.options.game_tick_timeout;
+  return is_restoring() && timeout > 0s && context_.get_now() - restore_start_time_ >= timeout;
 }
 
 bool MatchGame::request_saved_state() {
@@ -206,6 +188,7 @@ void MatchGame::start_request() {
 
 void MatchGame::start_tick(const RunTickRequest& request) {
   call_ = Call::kTick;
+  required_level_.name.clear();
   skips_selection_ = request.skips_selection;
   selection_time_ = {};
   instance_->start_request(request);

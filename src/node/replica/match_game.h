@@ -48,6 +48,10 @@ class MatchGame {
   // Returns nullopt unless the load of `level` has ended in this instance.
   [[nodiscard]] std::optional<LevelOutcome> find_level_outcome(const LevelId& level) const;
 
+  // Returns true if the instance has the requested level. Otherwise it is outdated until that load
+  // has ended, for which a tick's timeout would be too short. Requires `is_ready`.
+  bool require_requested_level();
+
   // Requires `is_ready`.
   void start_tick(const RunTickRequest& request);
   [[nodiscard]] bool is_tick_started() const { return call_ == Call::kTick; }
@@ -70,6 +74,8 @@ class MatchGame {
   [[nodiscard]] bool is_unused() const { return instance_ && is_unused_; }
   [[nodiscard]] bool is_current() const { return !is_outdated() && !is_unused_; }
   [[nodiscard]] bool is_restoring() const { return call_ == Call::kRestore; }
+  // True if the restore has taken longer than a tick may.
+  [[nodiscard]] bool is_restore_overdue() const;
   [[nodiscard]] bool is_busy() const { return call_ != Call::kNone; }
   [[nodiscard]] bool is_ready() const { return is_current() && !is_busy() && !has_due_request(); }
   [[nodiscard]] bool has_custom_rule() const { return match_.get_relevance_rule() == relevance_; }
@@ -89,12 +95,17 @@ class MatchGame {
   };
 
   Status handle_response(Call call, ByteSpan body);
-  Status handle_level_response(ByteSpan body);
   void start_level_request();
-  // True if the instance would have to load the match's current level in its restore.
-  [[nodiscard]] bool lacks_level() const;
-  // A requested level is polled once per tick until its load has ended.
-  [[nodiscard]] bool is_level_poll_due() const;
+  // The level that the restore or the next tick would pass to Game::set_level, or a null id.
+  [[nodiscard]] const LevelId& get_required_level() const {
+    return is_unused_ ? match_.get_levels().current : required_level_;
+  }
+  [[nodiscard]] bool lacks_level() const {
+    return instance_ && instance_->level_loads.lacks_level(get_required_level());
+  }
+  [[nodiscard]] bool is_level_poll_due() const {
+    return instance_->level_loads.is_poll_due(match_.get_levels(), match_.get_tick());
+  }
   [[nodiscard]] bool needs_save_request() const {
     return needs_saved_state_ && !is_unused_ && !match_.has_saved_state();
   }
@@ -115,9 +126,8 @@ class MatchGame {
   // The next world whose masks are requested. It is rewound until `oldest_baseline_`.
   std::optional<World> baseline_world_;
   Tick oldest_baseline_ = 0;
-  std::map<LevelId, LevelOutcome> level_outcomes_;  // Of this instance.
-  LevelId polled_level_;
-  std::optional<Tick> level_poll_tick_;
+  LevelId required_level_;  // From `require_requested_level` until the tick.
+  TimePoint restore_start_time_;
 };
 
 }  // namespace tickwire

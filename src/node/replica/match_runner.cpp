@@ -33,6 +33,13 @@ MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, Replica
   }
 }
 
+// Without a standby, only the saved state of the last tick lets the match survive a crash. It comes
+// with the tick's outputs, because a crash in a request of its own would follow the tick's commit.
+bool MatchRunner::retains_saved_state() const {
+  return match_->get_spec().standby_count == 0 &&
+         match_->get_last_saved_size() <= kMaxSavedStateBytes;
+}
+
 void MatchRunner::fill_frame(Frame& frame, std::span<const GameCrash> crashes) {
   frame_kind_policy_.select_kind(frame);
   backend_queue_.fill_frame(frame, crashes);
@@ -107,7 +114,8 @@ void MatchRunner::start_frame(Term term, bool is_catching_up, std::span<const Ga
   bytes.clear();
   encode_frame(frame, bytes);
   const TimePoint start_time = context_.io.read_clock();
-  game_.start_tick({bytes, /*is_primary=*/true, match_->needs_saved_state(frame),
+  game_.start_tick({bytes, /*is_primary=*/true,
+                    match_->needs_saved_state(frame) || retains_saved_state(),
                     /*skips_selection=*/game_.has_custom_rule() &&
                         !sessions_.may_next_tick_have_snapshots(context_.get_now())});
   start_duration_ = context_.io.read_clock() - start_time;
@@ -130,7 +138,15 @@ Status MatchRunner::finish_frame(Term term) {
   Duration game_time{};
   Status status = game_.finish_tick([&](TickOutputs& outputs) {
     game_time = outputs.duration;
-    return match_->produce_frame(frame, outputs, [&] { step_end_time = io.read_clock(); });
+    const bool is_saved_state_unhashed = !match_->needs_saved_state(frame) && retains_saved_state();
+    const Bytes saved_state =
+        is_saved_state_unhashed ? std::exchange(outputs.saved_state, {}) : Bytes();
+    TICKWIRE_RETURN_IF_ERROR(
+        match_->produce_frame(frame, outputs, [&] { step_end_time = io.read_clock(); }));
+    if (is_saved_state_unhashed) {
+      match_->set_saved_state(saved_state);
+    }
+    return Status();
   });
   if (!status.is_ok()) {
     backend_queue_.record_failed_tick(frame.tick);
@@ -148,11 +164,6 @@ Status MatchRunner::finish_frame(Term term) {
   frame_kind_policy_.record_frame(frame, cost);
   backend_queue_.record_replies(frame);
   finish_tick();
-  // Without a standby, only the saved state of the last tick lets the match survive a crash.
-  if (match_->get_spec().standby_count == 0 && !match_->is_over() &&
-      match_->get_last_saved_size() <= kMaxSavedStateBytes) {
-    game_.request_saved_state();
-  }
   context_.scratch.bytes.clear();
   encode_frame(frame, context_.scratch.bytes);
   context_.scratch.hints.clear();
@@ -214,6 +225,10 @@ Status MatchRunner::simulate_frame(const Frame& frame, ByteSpan frame_bytes) {
                                    "the game's state of tick {} was lost with its process", tick_));
     }
     TICKWIRE_RETURN_IF_ERROR(match_->get_error());
+    // The primary has not waited for the load of a replica that was not listed yet.
+    if (frame.level_outcome == LevelOutcome() && !game_.require_requested_level()) {
+      return {};
+    }
     game_.start_tick({frame_bytes, /*is_primary=*/false, match_->needs_saved_state(frame)});
   }
   if (game_.has_tick_outputs()) {

@@ -78,6 +78,7 @@ class MatchRunner {
 
  private:
   [[nodiscard]] bool can_simulate_state_frame() const;
+  [[nodiscard]] bool retains_saved_state() const;
   void fill_frame(Frame& frame, std::span<const GameCrash> crashes);
   void refuse_crashing_joins(Frame& frame, std::span<const GameCrash> crashes);
   void evict_crashing_player(Frame& frame, const GameCrash& crash) const;
