@@ -334,3 +334,4 @@
 - [One crash in save aborted a standalone match](standalone-crash-in-save.md)
 - [One crash made a match with a large save slow for good](lost-process-counts-as-divergence.md)
 - [An instance was put to use before it had the match's level](instance-without-its-level.md)
+- [A standby waited 10 s for a peer that had been removed already](standby-misses-decided-record.md)

@@ -298,5 +298,30 @@ TEST(MatchRecordTest, InvalidRecordIsRefusedWithItsCause) {
             "voter ids must be nonzero and distinct");
 }
 
+TEST(ConsensusTest, StandbyLearnsOfItsPeersRemovalFromTheWitnesses) {
+  RunningMatch match;
+  match.run_for(1s);
+  const MatchConfig config = match.config;
+  ASSERT_EQ(config.witnesses.size(), 2U);
+  // The witnesses accept the removal, but no voter hears from the primary that it is decided.
+  bool has_proposed = false;
+  match.voter_message_hook = [&](const VoterMessage& message) {
+    const bool is_proposal = std::holds_alternative<AcceptRequest>(message.body);
+    has_proposed |= is_proposal;
+    return message.sender != config.primary.id || !has_proposed ||
+           (is_proposal && message.receiver != config.standbys[0].id);
+  };
+  match.pause_machine(ReplicaCluster::get_machine(config.standbys[1]), 1min);
+  match.message_hook = [&](const ReplicaCluster::Host&, const ReplicaEndpoint&, Bytes&) {
+    return !has_proposed;
+  };
+  ASSERT_TRUE(match.wait_for_event(ReplicaEventKind::kStandbyRemoved));
+  match.pause_machine(0, 1min);
+  match.message_hook = nullptr;
+
+  EXPECT_TRUE(match.wait_for_event(ReplicaEventKind::kPrimaryChanged)) << match.describe_state();
+  EXPECT_EQ(match.config.primary.id, config.standbys[0].id);
+}
+
 }  // namespace
 }  // namespace tickwire::test

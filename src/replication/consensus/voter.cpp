@@ -75,8 +75,7 @@ void Voter::answer_request(const VoterEndpoint& sender, const VoterMessage& requ
     }
     VoterStatus status = get_status(now);
     status.sequence = query->sequence;
-    if (accepted_value_ && accepted_value_->has_member(sender.id) &&
-        record_.config.find_voter(sender.id) == nullptr) {
+    if (accepted_value_ && accepted_value_->has_member(sender.id)) {
       status.accepted_request = {accepted_ballot_, *accepted_value_};
     }
     send(sender, status, request.revision);

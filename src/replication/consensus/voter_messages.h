@@ -41,7 +41,7 @@ struct VoterStatus {
   bool is_publishable = false;  // See Voter::is_publishable.
   bool has_replica = false;     // Without a replica, a voter never proposes.
   bool is_draining = false;
-  // Only for a learner that the accepted value lists (rule P9).
+  // Only for a replica that the accepted value lists (rule P9).
   std::optional<AcceptRequest> accepted_request{};
 
   TICKWIRE_FIELDS(sequence, has_accepted_value, durable_revision, release_age, is_publishable,
