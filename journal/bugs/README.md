@@ -335,3 +335,4 @@
 - [One crash made a match with a large save slow for good](lost-process-counts-as-divergence.md)
 - [An instance was put to use before it had the match's level](instance-without-its-level.md)
 - [A standby waited 10 s for a peer that had been removed already](standby-misses-decided-record.md)
+- [A drain and a stalled match wait for each other (open)](drain-waits-for-stalled-match.md)

@@ -95,6 +95,14 @@ TEST(DivergenceKnownIssueTest, PlayResumesIfThePrimaryFailsWhileItsStandbysLoadA
   expect_known_scenario_failure(read_open_fault("sweep_9521567"), kLateResume, 20);
 }
 
+TEST(DrainKnownIssueTest, MatchResumesIfItsOnlyOtherMachineIsDrainedDuringATakeover) {
+  expect_known_scenario_failure(read_open_fault("sweep_70010811"), "neither ends nor aborts", 20);
+}
+
+TEST(RecoveryModeKnownIssueTest, ChosenIdIsCreatedWhileANodeIsDownAfterALossOfRows) {
+  expect_known_scenario_failure(read_open_fault("sweep_70003777"), "neither created nor", 20);
+}
+
 TEST(OverloadScenarioTest, HeavyGameAtTheMinimumTickRateKeepsTheMinimumSnapshotRate) {
   expect_no_failure(read_open_fault("sweep_9520056"), kLowRate);
 }
