@@ -12,4 +12,4 @@
 on the primary's node, and a deterministic game needs only one of them.
 
 **Test.** In `GameRecoveryTest`: `StandbyThatJoinsDuringALevelLoadNeitherTimesOutNorDiverges`, `FailoverAfterAChangeToStateFramesWaitsForNoLevel`
-and `NewMatchWithOneStandbyHasItsReserveInstanceFromTheStart`.
+and `NewMatchWithOneStandbyHasItsReserveInstanceFromTheStart`. The scenario of `ReserveInstanceTest`, a hang in a new match, now holds too.

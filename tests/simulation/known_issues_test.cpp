@@ -87,8 +87,8 @@ TEST(SlowMachineKnownIssueTest, PlayResumesIfAPrimaryIsThrottledAndTwoMachinesAr
   expect_known_scenario_failure(read_open_fault("sweep_9056059"), kLateResume);
 }
 
-TEST(GameCrashKnownIssueTest, PlayResumesIfTheGameCrashesWhileTheOnlyStandbyLoads) {
-  expect_known_scenario_failure(read_open_fault("sweep_9517397"), kLateResume, 10);
+TEST(ReserveInstanceTest, PlayResumesIfTheGameCrashesWhileTheOnlyStandbyLoads) {
+  expect_no_failure(read_open_fault("sweep_9517397"), kLateResume, 10);
 }
 
 TEST(DivergenceKnownIssueTest, PlayResumesIfThePrimaryFailsWhileItsStandbysLoadAgain) {
