@@ -93,4 +93,4 @@ Three nodes with two workers and 66 matches had no disconnect either, but their 
 - **A worker whose ticks and minimum rate do not fit falls behind** until it has handed matches over, one per 100 ms, because the minimum rate has priority over the schedule.
 - **A throttled primary on two machines** misses the time to resume in 13 of 150 seeds of `tests/simulation/slow_machines/two_machines.toml`, against 7 before. In the traced seed, the standby
   suspects it after 0.5 s, but does not seal for 420 ms, probably for lack of an answer of its voter. A burst of frames then ends the suspicion. Excusing only the first silence in a row gave 12.
-- **A worker without replicas cannot see its own stalls.** Its slow mark expires after 15 s, and it gets a few standbys again.
+- **A worker without replicas cannot see its own stalls.** Its slow mark expires after 15 s, and it gets a few standbys again. This was [fixed later](bugs/empty-slow-machine-gets-standbys.md).

@@ -101,7 +101,7 @@ carried 24 to 34 primaries instead of 20, at a load of 0.9.
 **The disconnects.** 17,775 were on 27 machines, each of whose tunnels dropped over 47,000 packets. Their matches had moved, and their bots could not. A real player would not
 share the starved machine, so this is the test's network. The other 192 were in three aborted matches. Each had its primary on one of the ten stopped nodes, and a standby
 on a machine that dropped over 330,000 packets. That is a double failure. But those standbys had been there for 38 to 46 s, and a primary should have replaced them. It is not known whether
-the slower seeding of loaded workers kept it from that: the run of 9f4e6aed had no abort, and one run each decides nothing. No small case reproduces it yet.
+the slower seeding of loaded workers kept it from that: the run of 9f4e6aed had no abort, and one run each decides nothing. A small case later showed [a cause](bugs/standby-behind-a-queue.md).
 
 **Moves.** 2,151 of the 3,700 handovers were still for clients that did not hear their primary. The share of the bots' own delay is in the last table.
 

@@ -192,11 +192,26 @@ void ReplicationStream::update_liveness(TimePoint now) {
   }
 }
 
+// A takeover needs several round trips to every listed standby, and a kick waits for each. Time
+// does not count while the fastest standby is late too, because the cause may be on this machine.
+void ReplicationStream::detect_trailing(TimePoint now) {
+  const Duration timeout = state_->options.failure_timeout;
+  const Duration elapsed = std::min(now - std::exchange(trailing_check_time_, now), timeout / 2);
+  const bool is_evidence =
+      progress_.held_tick < state_->replicated_tick && !state_->host.has_local_queue() &&
+      state_->replicated_tick + state_->count_ticks(timeout + smoothed_round_trip_) >=
+          state_->log.get_last_tick();
+  trailing_detector_.update(progress_.held_tick, state_->replicated_tick,
+                            is_evidence ? elapsed : Duration(), timeout + kMaxLag / 2);
+}
+
 void ReplicationStream::update(bool is_awaited, TimePoint now) {
   is_awaited_ = is_awaited;
   update_liveness(now);
   if (phase_ != Phase::kStreaming) {
     update_seeding(now);
+  } else if (term_ != 0) {
+    detect_trailing(now);
   }
   if (now >= get_probe_time()) {
     unanswered_probe_count_ = std::min(unanswered_probe_count_ + 1, kMaxBackoffExponent);
@@ -399,7 +414,7 @@ bool ReplicationStream::is_background_learner() const {
 
 bool ReplicationStream::is_lost() const {
   return liveness_ >= PeerLiveness::kSilent || (!load_status_.is_ok() && !allows_missing_game_) ||
-         is_behind_log();
+         is_trailing() || is_behind_log();
 }
 
 bool ReplicationStream::is_responsive(TimePoint now) const {
@@ -417,6 +432,9 @@ std::string_view ReplicationStream::describe_condition() const {
   }
   if (is_silent()) {
     return "is silent";
+  }
+  if (is_trailing()) {
+    return "receives its frames late";
   }
   if (progress_.health.is_diverged) {
     return progress_.health.game_readiness == GameReadiness::kLost ? "has lost its game"

@@ -3,6 +3,7 @@
 
 #include "replication/checkpoint_transfer.h"
 #include "replication/replica_state.h"
+#include "replication/trailing_detector.h"
 
 namespace tickwire::replication {
 
@@ -32,6 +33,7 @@ class ReplicationStream {
   void start_seeding() {
     phase_ = Phase::kQuerying;
     progress_.health.is_catching_up = true;
+    trailing_detector_.allow_backlog();
   }
   // Has the initial checkpoint cut while the receiver still loads its game, because the match is
   // waiting for it.
@@ -90,12 +92,14 @@ class ReplicationStream {
   [[nodiscard]] PeerLiveness get_liveness() const { return liveness_; }
   [[nodiscard]] bool is_terminated() const { return liveness_ >= PeerLiveness::kTerminated; }
   [[nodiscard]] bool is_silent() const { return liveness_ == PeerLiveness::kSilent; }
+  // True if it has just needed more than half a second for a tick that another standby had.
+  [[nodiscard]] bool is_trailing() const { return trailing_detector_.is_trailing(); }
   // The send time of the first unanswered message. Requires `is_silent`.
   [[nodiscard]] TimePoint get_silence_start() const { return *unanswered_since_; }
   // When its last TakeoverQuery arrived, or the distant past.
   [[nodiscard]] TimePoint get_takeover_query_time() const { return takeover_query_time_; }
-  // True if it is gone or silent, lacks a game that it needs, or needs frames that the log has
-  // dropped.
+  // True if it is gone or silent, trails the other standby, lacks a game that it needs, or needs
+  // frames that the log has dropped.
   [[nodiscard]] bool is_lost() const;
   [[nodiscard]] bool is_promotable() const { return !is_lost() && !progress_.health.is_diverged; }
   // True if it is promotable, and waits neither for its game nor for a full state.
@@ -148,6 +152,7 @@ class ReplicationStream {
   void update_seeding(TimePoint now);
   [[nodiscard]] bool should_probe_with_slice() const;
   void update_liveness(TimePoint now);
+  void detect_trailing(TimePoint now);
   [[nodiscard]] LogOffset get_window_end() const;
   // Unless `is_last`, another message follows, and the receiver answers only that one.
   void send_range(LogRange range, ByteSpan hints, bool is_last, TimePoint now);
@@ -194,6 +199,8 @@ class ReplicationStream {
   TimePoint silence_check_time_ = kNever;
   Tick leading_tick_ = 0;  // Another standby had acknowledged it by `leading_time_`.
   TimePoint leading_time_;
+  TrailingDetector trailing_detector_;
+  TimePoint trailing_check_time_;
   int unanswered_probe_count_ = 0;
   bool is_awaited_ = false;
   bool are_probes_reduced_ = false;

@@ -90,7 +90,8 @@ StreamSet::Exclusion StreamSet::make_exclusion(const ReplicationStream& stream, 
   if (health.has_slow_disk && !stream.is_lost()) {
     return {worker, ExclusionScope::kMachine, now + kSlowDiskExclusionTime};
   }
-  const bool may_be_machine = stream.is_silent() || stream.is_blocking() || health.is_lagging;
+  const bool may_be_machine =
+      stream.is_silent() || stream.is_trailing() || stream.is_blocking() || health.is_lagging;
   return {worker, may_be_machine ? ExclusionScope::kMachineAtFirst : ExclusionScope::kWorker,
           now + kExclusionTime};
 }

@@ -126,10 +126,11 @@ void PeerDelay::record_answer(std::string_view machine, TimePoint now) {
   answer_time_ = now;
 }
 
-// A timeout counts as a sample only while frames are being acknowledged, as on a link that drops a
-// part of its traffic. Complete silence is left to failure detection.
+// A timeout counts as a sample only while frames are being acknowledged or the machine is known
+// to be slow, as on a link that drops a part of its traffic. Complete silence is left to failure
+// detection.
 void PeerDelay::add_probe_timeout(Duration timeout, TimePoint now) {
-  if (!peers_.empty() && probe_sample_count_ > 0) {
+  if ((!peers_.empty() || is_persistently_slow(now)) && probe_sample_count_ > 0) {
     update_slowness_score(timeout, now);
   }
 }
@@ -197,6 +198,16 @@ void PeerDelay::record_long_stall(TimePoint now) {
   if (std::exchange(long_stall_time_, now) > now - kSlownessMemory) {
     mark_slow(now + kSlownessMemory, now);
   }
+}
+
+void PeerDelay::record_long_stall_once(TimePoint start_time, TimePoint now) {
+  if (long_stall_time_ < start_time) {
+    record_long_stall(now);
+  }
+}
+
+bool PeerDelay::needs_observation(TimePoint now) const {
+  return was_slow_recently(now) || long_stall_time_ > now - kSlownessMemory;
 }
 
 bool PeerDelay::is_persistently_slow(TimePoint now) const {

@@ -42,6 +42,8 @@ class PeerDelay {
   // This worker has not run for so long that its standbys have been removed. If that repeats, it
   // counts as slow, or it would look idle and get them back.
   void record_long_stall(TimePoint now);
+  // The same, unless a stall has already been recorded since `start_time`.
+  void record_long_stall_once(TimePoint start_time, TimePoint now);
   // Call about ten times a second.
   void update(TimePoint now);
 
@@ -70,6 +72,8 @@ class PeerDelay {
   [[nodiscard]] bool was_slow_just_now(TimePoint now) const;
   // True if `was_slow_recently` will outlast that time, because the fault has lasted or returned.
   [[nodiscard]] bool is_persistently_slow(TimePoint now) const;
+  // True while further evidence would prolong or start the mark of `was_slow_recently`.
+  [[nodiscard]] bool needs_observation(TimePoint now) const;
   // True while more probes are needed to confirm or refute a suspicion of slowness.
   [[nodiscard]] bool needs_probes(TimePoint now) const {
     return slowness_score_ > 0 || has_queue(now);

@@ -21,13 +21,22 @@ inline constexpr double kLeavingScore = 1e9;
 // no faster. Above it, the load decides.
 inline constexpr double kMaxIgnoredLoad = 0.6;
 
+enum class ReplicaPurpose : std::uint8_t {
+  kRedundancy,  // A further standby of a running match.
+  kNewMatch,
+  kStalledMatch,  // See StandbyRequest::is_urgent.
+};
+
 struct ReplicaDescription {
   MatchSpec spec;
   bool is_primary = false;  // The worker creates the match.
-  bool is_new_match = false;
+  ReplicaPurpose purpose = ReplicaPurpose::kRedundancy;
   std::uint64_t spec_hash = 0;  // If `is_primary`.
   std::string primary_machine;  // Unless `is_primary`.
-  TICKWIRE_FIELDS(spec, is_primary, is_new_match, spec_hash, primary_machine)
+
+  [[nodiscard]] bool is_new_match() const { return purpose == ReplicaPurpose::kNewMatch; }
+
+  TICKWIRE_FIELDS(spec, is_primary, purpose, spec_hash, primary_machine)
 };
 
 struct LoadReport {

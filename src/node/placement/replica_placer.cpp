@@ -28,6 +28,13 @@ constexpr std::size_t kMaxLoadFailureCount = 5;
 // attempt, so that a placement ends however many others compete.
 constexpr double kScoreTolerance = 0.01;
 
+ReplicaPurpose get_purpose(const StandbyRequest& request) {
+  if (request.is_new_match) {
+    return ReplicaPurpose::kNewMatch;
+  }
+  return request.is_urgent ? ReplicaPurpose::kStalledMatch : ReplicaPurpose::kRedundancy;
+}
+
 }  // namespace
 
 class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> {
@@ -64,6 +71,7 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
     bool lacks_capacity = false;
     double score = 0;
     bool is_loaded = false;
+    bool is_slow = false;
 
     [[nodiscard]] auto get_class() const {
       return std::tuple(lacks_capacity, target.has_machine_failed && score != kCreatorScore,
@@ -112,7 +120,7 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
                               accepts_rank(report->rank) && accepts_score(report->score);
     if (is_candidate) {
       candidates_.push_back({target, !report->has_capacity, report->score,
-                             report->rank.get_load() > kMaxIgnoredLoad});
+                             report->rank.get_load() > kMaxIgnoredLoad, report->rank.is_slow});
     } else if (report.is_ok() && !report->is_eligible) {
       ineligible_node_ = nodes_->find_node(target.worker->node);
     } else if (report.get_status().get_code() == StatusCode::kNotFound) {
@@ -137,6 +145,21 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
     }
   }
 
+  // Slow machines have given their matches away, so in a busy cluster they take all first probes. A
+  // worker that is too full for a new match may still have room for a standby. Returns whether
+  // such workers are the next targets, because `best` is slow and has no better zone.
+  bool prefer_full_targets(const Candidate& best) {
+    if (!best.is_slow || replica_.is_primary) {
+      return false;
+    }
+    const auto unprobed = std::span(targets_).subspan(probe_count_);
+    const auto others = std::ranges::stable_partition(unprobed, [&](const ProbeTarget& target) {
+      return target.load == LoadLevel::kFull && !target.has_machine_failed &&
+             target.zone_overlap <= best.target.zone_overlap;
+    });
+    return others.size() < unprobed.size() && has_unprobed_target();
+  }
+
   void try_best_candidate() {
     std::erase_if(candidates_, [&](const Candidate& candidate) {
       return constraints_.is_node_excluded(candidate.target.worker->node);
@@ -146,7 +169,8 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
           placer_.has_machine_failed(candidate.target.worker->machine);
     }
     // A failed machine that answers again has lost its replicas, and the others need its capacity.
-    if (!replica_.is_new_match && std::ranges::all_of(candidates_, [](const Candidate& candidate) {
+    if (!replica_.is_new_match() &&
+        std::ranges::all_of(candidates_, [](const Candidate& candidate) {
           return candidate.target.has_machine_failed || candidate.is_loaded;
         })) {
       for (Candidate& candidate : candidates_) {
@@ -157,7 +181,8 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
       return std::pair(candidate.get_class(), candidate.score);
     });
     // A full worker lowers its rates when it refuses, so it is asked only if no other is left.
-    if (candidates_.empty() || (candidates_.front().lacks_capacity && has_unprobed_target())) {
+    if (candidates_.empty() || (candidates_.front().lacks_capacity && has_unprobed_target()) ||
+        (round_ == 1 && prefer_full_targets(candidates_.front()))) {
       start_round();
       return;
     }
@@ -261,7 +286,7 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
                  make_error(StatusCode::kFailedPrecondition,
                             R"(no node runs build "{}"; the running builds are {})",
                             constraints_.build, builds)});
-    } else if (replica_.is_new_match && ineligible_node_ != nullptr) {
+    } else if (replica_.is_new_match() && ineligible_node_ != nullptr) {
       fetch_worker_statuses(context_, *ineligible_node_,
                             [self = shared_from_this()](const std::vector<WorkerStatus>& workers) {
                               self->report_no_candidate(
@@ -317,7 +342,8 @@ void ReplicaPlacer::place_primary(PrimaryRequest request, Callback<PlacementResu
       request.preferred_node};
   ReplicaDescription replica;
   replica.spec = std::move(request.spec);
-  replica.is_primary = replica.is_new_match = true;
+  replica.is_primary = true;
+  replica.purpose = ReplicaPurpose::kNewMatch;
   replica.spec_hash = request.spec_hash;
   context_.scheduler.run_after(
       0s, std::bind_front(&Placement::start_probing,
@@ -334,7 +360,7 @@ void ReplicaPlacer::place_standby(const MatchSpec& spec, const StandbyRequest& r
   const auto placement = std::make_shared<Placement>(
       *this,
       ReplicaDescription{.spec = spec,
-                         .is_new_match = request.is_new_match,
+                         .purpose = get_purpose(request),
                          .primary_machine = context_.options.endpoint.machine},
       PlacementConstraints{request, spec.build, {}}, nullptr,
       [callback = std::move(callback)](const PlacementResult& result) {

@@ -36,10 +36,12 @@ Demand get_primary_demand(const MatchSpec& spec) {
 }
 
 double Headroom::* select_headroom(const ReplicaDescription& replica) {
-  if (replica.is_new_match) {
+  if (replica.is_new_match()) {
     return replica.is_primary ? &Headroom::new_work : &Headroom::new_standby;
   }
-  return replica.spec.standby_count == 1 ? &Headroom::only_standby : &Headroom::replacement_standby;
+  return replica.purpose == ReplicaPurpose::kStalledMatch || replica.spec.standby_count == 1
+             ? &Headroom::only_standby
+             : &Headroom::replacement_standby;
 }
 
 }  // namespace
@@ -159,9 +161,9 @@ Demand CapacityController::get_demand(const ReplicaDescription& replica) const {
   const auto is_same_match = [&](const auto& match) {
     return match->is_active() && match->get_spec().match_id == replica.spec.match_id;
   };
-  const bool is_counted = replica.is_new_match ? input_.admitted.hosted.standby_ticks >
-                                                     input_.current.hosted.standby_ticks
-                                               : std::ranges::any_of(matches_, is_same_match);
+  const bool is_counted = replica.is_new_match() ? input_.admitted.hosted.standby_ticks >
+                                                       input_.current.hosted.standby_ticks
+                                                 : std::ranges::any_of(matches_, is_same_match);
   Demand demand;
   if (replica.is_primary) {
     demand = get_primary_demand(replica.spec);

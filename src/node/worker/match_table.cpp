@@ -90,14 +90,14 @@ void MatchTable::set_hosting_policy(HostingPolicy policy) {
 
 bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
   const HostedMatch* const existing = find_match(
-      replica.spec.match_id, replica.is_new_match ? 0 : replica.spec.identity.incarnation);
+      replica.spec.match_id, replica.is_new_match() ? 0 : replica.spec.identity.incarnation);
   // The takeover from a yielding primary may have no other worker for its spare.
   const bool is_stepping_down = existing != nullptr && existing->get_replica().is_stepping_down();
   const bool is_allowed =
       policy_ == HostingPolicy::kAll ||
-      (!replica.is_new_match && (policy_ != HostingPolicy::kNone || is_stepping_down));
+      (!replica.is_new_match() && (policy_ != HostingPolicy::kNone || is_stepping_down));
   // The creation of a match that is already running has lost a race, and may not know it yet.
-  const bool is_free = existing == nullptr || (!replica.is_new_match && is_stepping_down);
+  const bool is_free = existing == nullptr || (!replica.is_new_match() && is_stepping_down);
   return is_allowed && !context_.options.is_witness_only &&
          replica.spec.build == context_.game.build && is_free;
 }
@@ -215,7 +215,7 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
     await_creation(match, respond);
   } else {
     match.load_game();
-    if (!replica.is_new_match) {
+    if (!replica.is_new_match()) {
       context_.standby_start_end_time = context_.get_now() + kStandbyStartDuration;
     }
     capacity_.update_demand();

@@ -83,7 +83,7 @@ std::vector<WorkerEndpoint> PeerProber::select_peers() {
   draw_peer(members);
   draw_peer(members);
   // With only one peer, probes cannot show which of the two machines is slow.
-  if (peers.size() == 1) {
+  if (peers.size() == 1 || matches_.empty()) {
     const NodeList::Nodes& nodes = context_.nodes->get_nodes();
     const std::uint64_t offset = random_.draw_bits() >> 1;
     std::vector<const WorkerEndpoint*> others;
@@ -94,12 +94,19 @@ std::vector<WorkerEndpoint> PeerProber::select_peers() {
         others.push_back(&node.workers[random_.draw_bits() % node.workers.size()].endpoint);
       }
     }
+    if (peers.empty()) {
+      draw_peer(others);
+    }
     draw_peer(std::move(others));
   }
   return peers;
 }
 
 void PeerProber::start_round() {
+  // Without a match, no other timer shows a stall.
+  if (matches_.empty() && context_.get_now() - round_time_ > context_.options.failure_timeout) {
+    context_.peer_delay.record_long_stall_once(round_time_, context_.get_now());
+  }
   const auto round = std::make_shared<Round>(Round{round_time_, round_work_time_,
                                                    /*is_first=*/mean_latency_ == Duration()});
   for (const WorkerEndpoint& peer : select_peers()) {
@@ -177,7 +184,11 @@ void PeerProber::record_sample(const Round& round) {
 void PeerProber::schedule_round() {
   round_work_time_ = work_time_;
   is_suspected_ = needs_frequent_rounds();
-  const Duration interval = is_suspected_ ? kRoundIntervalWhenSuspected : kRoundInterval;
+  // Most stalls of an empty worker would fall between two rounds of the long interval.
+  const bool awaits_stall = matches_.empty() && !were_rounds_overlapping_ &&
+                            context_.peer_delay.needs_observation(context_.get_now());
+  const Duration interval =
+      is_suspected_ || awaits_stall ? kRoundIntervalWhenSuspected : kRoundInterval;
   round_time_ =
       context_.get_now() + from_seconds(to_seconds(interval) * random_.draw_real(0.5, 1.5));
 }

@@ -18,9 +18,12 @@ class PeerProber {
   // Serves the probes of other workers. All arguments must outlive the prober.
   PeerProber(WorkerContext& context, const HostedMatches& matches, CostModel& costs);
 
-  // Returns when `start_round` is due: never without a match.
+  // Returns when `start_round` is due: never without a match, unless the machine has been slow or
+  // has stalled. It would otherwise seem to have recovered, and get matches because it is empty.
   [[nodiscard]] TimePoint get_next_round_time() const {
-    return matches_.empty() ? kNever : round_time_;
+    return matches_.empty() && !context_.peer_delay.needs_observation(context_.get_now())
+               ? kNever
+               : round_time_;
   }
   // Call before the first match is added, so that the time without rounds is no sample.
   void restart_schedule();

@@ -31,8 +31,8 @@ struct NodeConditions {
   Duration extra_load_cost{};  // CPU time added to each call of create_match.
   Duration peer_delay{};       // Added to the round trip to other nodes.
   Duration wall_clock_offset{};
-  // The share of datagrams from other nodes that is lost, 0 to 1. Only a real node reads it: the
-  // simulated network has a loss of its own.
+  // The share of datagrams from other nodes that is lost, 0 to 1. The simulated network also has a
+  // loss of its own.
   double peer_input_loss = 0;
   // The rate of a bottleneck that all datagrams of a worker pass, or 0. Only a simulated node reads
   // it: a real one can be throttled with tc.

@@ -79,7 +79,9 @@ TimePoint SimulatedThread<Service, Io>::run_step(TimePoint now) {
   cpu_time_ = now + costs.task + (now > cpu_time_ ? costs.wakeup : Duration{});
   while (peer_socket_.get_next_arrival_time() <= now) {
     SimulatedDatagram datagram = peer_socket_.take_datagram();
-    if (!process_.conditions.blocks_cluster_input) {
+    const double loss = process_.conditions.peer_input_loss;
+    if (!process_.conditions.blocks_cluster_input &&
+        !(loss > 0 && Random(entropy_.draw_id()).draw_bool(loss))) {
       cpu_time_ += costs.datagram_receive + costs.peer_byte * std::ssize(datagram.payload);
       service_->handle_peer_datagram(datagram.source, datagram.payload, get_local_time());
     }
