@@ -181,6 +181,16 @@ TEST_F(EventPageTest, PageIsFullAfterTimeouts) {
   expect_full_pages_after_timeouts(true);
 }
 
+TEST_F(EventPageTest, RepeatedAttemptChecksTheResultRevision) {
+  start_match({});
+  play_events(10);
+  SimulatedNode& node = cluster->get_node(node_index);
+  node.set_conditions({.is_partitioned_from_peers = true});
+  cluster->get_queue().post(cluster->get_time() + 1500ms, [&node] { node.set_conditions({}); });
+  EXPECT_THAT(get_error(ReadEventsRequest{.match_id = "m", .result_revision = 7}, node_index),
+              is_error(StatusCode::kFailedPrecondition, "result_revision 7"));
+}
+
 // Emits an event in every tick.
 template <std::size_t kPayloadBytes>
 class FrequentEventGame : public TestGame {

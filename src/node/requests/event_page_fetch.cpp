@@ -32,9 +32,12 @@ class EventPageFetch : public std::enable_shared_from_this<EventPageFetch> {
  private:
   void request_part() {
     part_limit_ = std::min(part_limit_, request_.limit - event_count_);
-    sources_[source_index_](
-        {request_.match_id, request_.first_sequence + event_count_, part_limit_},
-        std::bind_front(&EventPageFetch::handle_response, shared_from_this()));
+    ReadEventsRequest part = request_;
+    part.first_sequence += event_count_;
+    part.limit = part_limit_;
+    part.wait_time = 0s;
+    sources_[source_index_](part,
+                            std::bind_front(&EventPageFetch::handle_response, shared_from_this()));
   }
 
   void handle_response(Result<ServeResponse> response) {
