@@ -226,6 +226,40 @@ TEST_P(BroadcastTest, NodeThatIsCutOffReportsNeitherAnEndNorAnExpiry) {
   EXPECT_EQ(read_segment(2).outcome, Outcome::kUnavailable);
 }
 
+// The standby misses the end of segment 1, but the final record still lists it.
+TEST_P(BroadcastTest, StandbyThatIsCutOffJustBeforeTheOutcomeReportsNoEnd) {
+  const GameDefinition original_game = game;
+  for (const ControlRequest& request :
+       {ControlRequest(EndMatchRequest{"m"}), ControlRequest(AbortMatchRequest{"m"})}) {
+    players.clear();
+    game = original_game;
+    start_match(0, 4);
+    const ReplicaEndpoint standby = cluster->get_record("m").config.standbys.at(0);
+    SimulatedNode& node = cluster->find_node(standby.worker.node);
+    cluster->run_for(start_time + 2 * kBroadcastSegmentDuration - 20ms - cluster->get_time());
+    node.set_conditions({.is_partitioned_from_peers = true});
+    cluster->run_for(60ms);
+    call<AppliedTick>(request, other_node_index);
+    cluster->run_for(8s);
+    ASSERT_TRUE(cluster->get_record("m").config.has_member(standby.id));
+    ASSERT_EQ(read_segment(1).outcome, Outcome::kFound);
+    EXPECT_EQ(read_segment(0, node).outcome, Outcome::kFound);
+    EXPECT_EQ(read_segment(1, node).outcome, Outcome::kUnavailable);
+  }
+}
+
+TEST_P(BroadcastTest, EndsAfterAnAbortThatLeavesOnlyThePrimary) {
+  start_match(0);
+  cluster->run_for(5s);
+  const MatchConfig record = cluster->get_record("m").config;
+  call<AppliedTick>(AbortMatchRequest{"m"}, other_node_index);
+  for (const ReplicaEndpoint& standby : record.standbys) {
+    cluster->find_node(standby.worker.node).kill();
+  }
+  cluster->run_for(8s);
+  EXPECT_EQ(read_segment(2).outcome, Outcome::kEnded);
+}
+
 TEST_P(BroadcastTest, OldSegmentsExpireAndAnAbortEndsTheBroadcast) {
   start_match(0, 4);
   cluster->run_for(kSegmentRetention + 3s);

@@ -4,6 +4,7 @@
 #include "node/services/control.h"
 #include "node/services/node_list.h"
 #include "node/services/scatter_gather.h"
+#include "replication/final_saved_tick.h"
 
 namespace tickwire {
 namespace {
@@ -72,12 +73,16 @@ void SegmentFetcher::query_replicas(const BroadcastId& broadcast, const MatchCon
     const std::ptrdiff_t answer_count = std::ranges::count(answers, std::optional(true));
     catalog->is_complete = answer_count == std::ssize(answers);
     catalog->has_majority = 2 * answer_count > std::ssize(answers);
-    // A finished match often has replicas that never answer. One that still has segments has
-    // followed it to its end.
+    // A finished match often has replicas that never answer, and a listed standby may have missed
+    // its last ticks. The last segment of an ended match is marked. A primary that has proposed an
+    // abort has every segment, and after any other abort the remaining replicas define the end.
     const bool has_holder =
         !catalog->segments.empty() || (is_member && !store_.list_segments(broadcast).empty());
+    const bool has_primary = answers.front().value_or(false);
+    const bool knows_aborted_end = record.phase == MatchPhase::kAborted && has_holder &&
+                                   (has_primary || !read_final_saved_tick(record));
     catalog->is_match_over =
-        time_since_end > kLastSegmentTimeout && (catalog->has_majority || has_holder);
+        time_since_end > kLastSegmentTimeout && (catalog->has_majority || knows_aborted_end);
     finish_search(broadcast, std::move(*catalog));
   });
 }
