@@ -87,7 +87,11 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
                is_result_request(request_)},
         operation_(std::move(operation)) {}
 
-  void start_first_attempt(const std::optional<WorkerEndpoint>& creator) {
+  void start_first_attempt(const std::optional<WorkerEndpoint>& creator,
+                           std::optional<Incarnation> incarnation) {
+    if (incarnation) {
+      query_.incarnation = record_.incarnation = *incarnation;
+    }
     if (std::holds_alternative<IssueTokenRequest>(request_) ||
         std::holds_alternative<AbortMatchRequest>(request_)) {
       schedule_standby_calls();
@@ -384,9 +388,10 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
 }  // namespace
 
 void forward_request(ServiceContext& context, MatchLocator& locator, ControlRequest request,
-                     OperationPointer operation, const std::optional<WorkerEndpoint>& creator) {
+                     OperationPointer operation, const std::optional<WorkerEndpoint>& creator,
+                     std::optional<Incarnation> incarnation) {
   std::make_shared<Forwarding>(context, locator, std::move(request), std::move(operation))
-      ->start_first_attempt(creator);
+      ->start_first_attempt(creator, incarnation);
 }
 
 }  // namespace tickwire

@@ -8,8 +8,10 @@ namespace tickwire {
 
 class MatchLocator;
 
-// Completes `operation`. `creator` is the worker that has just created the match, if any.
+// Completes `operation`. `creator` is the worker that has just created the match, if any. A request
+// that has an effect needs that match's `incarnation` with it.
 void forward_request(ServiceContext& context, MatchLocator& locator, ControlRequest request,
-                     OperationPointer operation, const std::optional<WorkerEndpoint>& creator = {});
+                     OperationPointer operation, const std::optional<WorkerEndpoint>& creator = {},
+                     std::optional<Incarnation> incarnation = {});
 
 }  // namespace tickwire

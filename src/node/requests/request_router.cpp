@@ -112,8 +112,8 @@ void RequestRouter::reserve_seats(ReserveSeatsRequest roster,
   operation->forbid_not_found();
   operation->schedule_timeout();
   roster.match_id = created->summary.match_id;
-  forward_request(context_, locator_, std::move(roster), operation,
-                  created->summary.primary.worker);
+  forward_request(context_, locator_, std::move(roster), operation, created->summary.primary.worker,
+                  created->summary.incarnation);
 }
 
 void RequestRouter::locate_match(const MatchLocationRequest& request) {
