@@ -111,6 +111,23 @@ TEST_P(RosterTest, ReservesAllOrNothingAndEndsWithAKickOrItsLifetime) {
   EXPECT_EQ(get_error(ListPlayersRequest{"m"}).get_code(), StatusCode::kFailedPrecondition);
 }
 
+TEST_P(RosterTest, ListHasTheFreeSeatsWhileThePrimaryLacksTheStore) {
+  create_with_players({{"a"}});
+  cluster->run_for(5s);
+  const auto list_matches = [&](std::size_t min_free_seats) {
+    return call<MatchPage>(ListMatchesRequest{.filter = {.min_free_seats = min_free_seats}},
+                           node_index)
+        .matches;
+  };
+  ASSERT_THAT(list_matches(2), SizeIs(1));
+  cluster->find_node(cluster->get_record("m").config.primary.worker.node)
+      .set_conditions({.blocks_store = true});
+  call<RosterTokens>(ReserveSeatsRequest{"m", {{"b"}}}, node_index);
+  cluster->run_for(5s);
+  EXPECT_THAT(list_matches(2), IsEmpty());
+  EXPECT_THAT(list_matches(1), SizeIs(1));
+}
+
 TEST_P(RosterTest, ReservationOutlastsTheSeatOfADisconnectedPlayer) {
   spec.player_capacity = 1;
   try_join(create_with_players({{"a"}}).at(0).token);
@@ -165,6 +182,32 @@ TEST_P(RosterTest, CreationReturnsTheTokensOfTheLargestRoster) {
   EXPECT_EQ(try_join(create_with_players(roster).at(kMaxPlayerCount - 1).token),
             DisconnectReason::kNone);
   EXPECT_THAT(list_states(), SizeIs(kMaxPlayerCount));
+}
+
+TEST_P(RosterTest, CreationWithPlayersOutlastsSlowDisks) {
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).set_conditions({.fsync_delay = 600ms});
+  }
+  EXPECT_THAT(create_with_players({{"a"}, {"b"}}), SizeIs(2));
+}
+
+// The delays move the failure across the reservation.
+TEST_P(RosterTest, CreationWithPlayersFollowsAFailover) {
+  for (Duration delay{}; delay < 30ms; delay += 5ms) {
+    start_cluster({.cluster = {.node_count = 7, .link_rtt_ms = 4}});
+    std::optional<ControlResponse> response;
+    cluster->submit_request(0, CreateMatchRequest{spec, {{"a"}, {"b"}}},
+                            [&](ControlResponse value) { response = std::move(value); });
+    ASSERT_TRUE(cluster->run_until([&] { return cluster->get_record("m").revision > 0; }, 3s));
+    cluster->run_for(delay);
+    SimulatedNode& primary =
+        cluster->find_node(cluster->get_record("m").config.primary.worker.node);
+    ASSERT_NE(&primary, &cluster->get_node(0));
+    primary.kill();
+    ASSERT_TRUE(cluster->run_until([&] { return response.has_value(); }, 20s));
+    ASSERT_TRUE(response->status.is_ok()) << response->status.get_message();
+    EXPECT_THAT(std::get<MatchStatus>(response->body).tokens, SizeIs(2));
+  }
 }
 
 TEST_P(RosterTest, SavedEventsNameTheHolderOfASeatAtEachTick) {

@@ -314,11 +314,18 @@ void MatchTable::update_load() {
   next_load_update_time_ = is_idle ? kNever : context_.get_now() + CostModel::kUpdateInterval;
 }
 
+// Standbys report too, because the primary's node may lack the store.
 void MatchTable::report_free_seats() {
+  constexpr Duration kMaxStandbyLag = 500ms;
   std::map<Incarnation, std::size_t> counts;
   for (const auto& match : matches_) {
-    if (match->is_primary() && match->find_match() != nullptr) {
-      counts[match->get_spec().identity.incarnation] = match->find_match()->count_free_seats();
+    const Replica& replica = match->get_replica();
+    const Match* const state = match->find_match();
+    if (state != nullptr &&
+        (match->is_primary() ||
+         (replica.get_role() == ReplicaRole::kStandby &&
+          context_.get_now() - replica.get_tick_time(state->get_tick()) < kMaxStandbyLag))) {
+      counts[match->get_spec().identity.incarnation] = state->count_free_seats();
     }
   }
   if (counts != free_seat_counts_) {
