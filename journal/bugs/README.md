@@ -327,6 +327,7 @@
 - [A standby that was cut off before the end ended the broadcast early](broadcast-ends-early.md)
 - [A creation with players followed no failover](creation-roster-without-incarnation.md)
 - [The list kept an old `free_seat_count` while the primary's node lacked the store](stale-free-seats.md)
+- [The upgrade raised `saved_tick` within one `result_revision`](upgrade-raises-saved-tick.md)
 - [A request that raced a manual deletion missed recovery mode](request-races-deletion.md)
 - [A deletion with a SQLite tool kept recovery mode on](sqlite-deletion-leaves-children.md)
 - [With over 64 snapshots in flight, chained snapshots were undecodable](long-chain-stale-baseline.md)

@@ -14,4 +14,4 @@ Found by independent, model-run tests of the results and the quorums, on real pr
 
 **Fix and cost.** See [saved-tick.md](../saved-tick.md). The revision now covers the phase of the record, `last_tick` and `saved_tick`, so an
 acknowledgement that races with an upload gets `failed_precondition` more often. An unacknowledged aborted result of an earlier release
-gets the higher `saved_tick` without a new revision, once, at the upgrade.
+gets the higher `saved_tick` at the upgrade, [with a new revision](upgrade-raises-saved-tick.md).

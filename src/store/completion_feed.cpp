@@ -84,7 +84,7 @@ void add_entries(SqlTransaction& transaction, const ClusterRow& cluster,
   for (const auto& [index, match_id, ordinal] : entries) {
     match_ids.insert(match_id);
   }
-  const std::map<RowKey, MatchRow> rows = select_rows_of_ids(transaction, match_ids);
+  std::map<RowKey, MatchRow> rows = select_rows_of_ids(transaction, match_ids);
   const std::map<RowKey, StoredResult> results = read_complete_results(transaction, rows);
   for (const auto& [index, match_id, ordinal] : entries) {
     const auto row = rows.find({match_id, ordinal});

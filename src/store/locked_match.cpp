@@ -87,6 +87,7 @@ LockedMatch::LockedMatch(SqlTransaction& transaction, const ClusterRow& cluster,
 MatchLookup LockedMatch::get_lookup() const {
   const bool has_result = has_row() && !row_.match.is_acknowledged;
   StoredMatch match = row_.match;
+  match.result_revision = get_visible_revision(match, uploads_);
   match.is_unresolved &= !cluster_.hides_unresolved_matches();
   return {has_row() ? std::optional(std::move(match)) : std::nullopt,
           has_result ? merge_uploads(uploads_, row_.match.record).result : StoredResult{},
@@ -159,6 +160,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
   const bool was_final = row_.has_final_record();
   bool is_changed = is_new || changes_row(report, row_);
   const MergedCopies before = merge_uploads(uploads_, row_.match.record);
+  const std::uint64_t previous_revision = get_visible_revision(match, uploads_);
   if (is_new || has_newer_record(report, row_)) {
     match.revision = report.revision;
     match.record = report.record;
@@ -179,8 +181,9 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
     });
     const MergedCopies after = merge_uploads(uploads_, row_.match.record);
     const bool has_new_content = !before.has_content_of(after);
-    if (has_new_content || !before.has_revision_of(after)) {
-      match.result_revision = after.make_revision(match.record.incarnation, match.result_revision);
+    if (has_new_content || !before.has_revision_of(after) ||
+        get_visible_revision(match, uploads_) != previous_revision) {
+      match.result_revision = after.make_revision(match.record.incarnation, previous_revision);
       match.read_state |= has_new_content && was_read_while_incomplete() ? kUnreadParts : 0;
       set_acknowledged(match.is_acknowledged && !has_new_content);
       is_changed = true;
@@ -240,7 +243,7 @@ void LockedMatch::record_read(const StoreRecordRead& request) {
   transaction_.enqueue("DELETE FROM tickwire_unread_results WHERE match_id = $1 AND ordinal = $2",
                        match.match_id, row_.ordinal);
   id_->unread_results.erase(match.record.incarnation);
-  const unsigned read_state = request.result_revision == match.result_revision
+  const unsigned read_state = request.result_revision == get_visible_revision(match, uploads_)
                                   ? kTracksReads | (match.read_state & ~request.read_parts)
                                   : kTracksReads | kUnreadParts;
   if (has_row() && std::exchange(match.read_state, read_state) != read_state) {
@@ -257,16 +260,17 @@ Status LockedMatch::acknowledge_result(const StoreAcknowledge& request) {
     return make_error(StatusCode::kFailedPrecondition, R"(match "{}" is still running)",
                       match.match_id);
   }
-  if (request.result_revision && *request.result_revision != match.result_revision) {
+  const std::uint64_t revision = get_visible_revision(match, uploads_);
+  if (request.result_revision && *request.result_revision != revision) {
     return make_error(StatusCode::kFailedPrecondition,
                       R"(the result of match "{}" has result_revision {}, not {}; read it again)",
-                      match.match_id, match.result_revision, *request.result_revision);
+                      match.match_id, revision, *request.result_revision);
   }
   if (!request.result_revision && (match.read_state & kUnreadParts) != 0) {
     return make_error(StatusCode::kFailedPrecondition,
                       R"(the result of match "{}" has changed since it was read; read it and its )"
                       "events again, or acknowledge result_revision {}",
-                      match.match_id, match.result_revision);
+                      match.match_id, revision);
   }
   if (match.record.phase == MatchPhase::kEnded && !request.result_revision &&
       std::ranges::none_of(uploads_, &Upload::is_finished)) {

@@ -1,6 +1,7 @@
 #include "store/match_row.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "common/error.h"
 #include "store/query_in_parts.h"
@@ -121,9 +122,29 @@ MergedCopies merge_uploads(const std::vector<Upload>& uploads, const MatchConfig
   return merged;
 }
 
+// Commit 746c1906 stored a counter as the revision, and served the highest saved_tick of any copy.
+// Where that has changed, the revision must too. The row keeps the counter for that program.
+std::uint64_t get_visible_revision(const StoredMatch& match, const std::vector<Upload>& uploads) {
+  if (match.record.phase != MatchPhase::kAborted ||
+      match.result_revision > std::numeric_limits<std::uint32_t>::max()) {
+    return match.result_revision;
+  }
+  Tick former_saved_tick = 0;
+  for (const auto& [copy, next_event, is_finished] : uploads) {
+    if (is_finished && !copy.is_lost) {
+      former_saved_tick =
+          std::max(former_saved_tick, std::min(copy.saved_tick, copy.position.tick));
+    }
+  }
+  const MergedCopies merged = merge_uploads(uploads, match.record);
+  return merged.result.saved_tick == former_saved_tick
+             ? match.result_revision
+             : merged.make_revision(match.record.incarnation, match.result_revision);
+}
+
 // A complete result changes only by its deletion.
 std::map<RowKey, StoredResult> read_complete_results(SqlTransaction& transaction,
-                                                     const std::map<RowKey, MatchRow>& rows) {
+                                                     std::map<RowKey, MatchRow>& rows) {
   const auto has_result = [](const MatchRow& row) {
     return row.is_complete && !row.match.is_acknowledged;
   };
@@ -137,8 +158,9 @@ std::map<RowKey, StoredResult> read_complete_results(SqlTransaction& transaction
   enqueue_upload_query(transaction, match_ids, uploads);
   transaction.flush();
   std::map<RowKey, StoredResult> results;
-  for (const auto& [key, row] : rows) {
+  for (auto& [key, row] : rows) {
     if (has_result(row)) {
+      row.match.result_revision = get_visible_revision(row.match, uploads[key]);
       if (StoredResult result = merge_uploads(uploads[key], row.match.record).result;
           !result.may_lack_events) {
         results.emplace(key, std::move(result));

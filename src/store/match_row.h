@@ -40,9 +40,10 @@ using RowKey = std::pair<std::string, std::size_t>;
 std::map<RowKey, MatchRow> select_rows_of_ids(SqlTransaction& transaction,
                                               const std::set<std::string>& match_ids,
                                               const std::string& free_seat_count = kNoFreeSeats);
-// Returns the results of those `rows` that are complete and unacknowledged.
+// Returns the results of those `rows` that are complete and unacknowledged, and gives those rows
+// their `get_visible_revision`.
 std::map<RowKey, StoredResult> read_complete_results(SqlTransaction& transaction,
-                                                     const std::map<RowKey, MatchRow>& rows);
+                                                     std::map<RowKey, MatchRow>& rows);
 
 struct Upload {
   ResultCopy copy;
@@ -53,6 +54,10 @@ struct Upload {
 // Merges the finished uploads, and `candidate` if given. Indices are those of `uploads`.
 MergedCopies merge_uploads(const std::vector<Upload>& uploads, const MatchConfig& record,
                            const ResultCopy* candidate = nullptr);
+
+// Returns the result_revision that a backend sees for the merged `uploads` of `match`.
+[[nodiscard]] std::uint64_t get_visible_revision(const StoredMatch& match,
+                                                 const std::vector<Upload>& uploads);
 
 // What the store has of one match id.
 struct LockedId {
