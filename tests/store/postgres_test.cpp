@@ -410,6 +410,20 @@ TEST_F(PostgresTest, TlsVerifiesTheServerByDefault) {
   EXPECT_EQ(get_error(replace_in_url("@127.0.0.1", "@localhost")), "");
 }
 
+// A loop of links stands for a missing permission, which does not stop root.
+TEST_F(PostgresTest, TlsWorksIfTheHomeDirectoryCannotBeEntered) {
+  start_store_with_tls();
+  client.reset();
+  std::filesystem::create_symlink("home", get_path("home"));
+  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread runs.
+  const char* const home = std::getenv("HOME");
+  const std::string original_home = home == nullptr ? "" : home;
+  setenv("HOME", get_path("home").c_str(), 1);
+  EXPECT_EQ(get_error(options), "");
+  setenv("HOME", original_home.c_str(), 1);
+  // NOLINTEND(concurrency-mt-unsafe)
+}
+
 TEST_F(PostgresTest, ServerWithoutTlsIsRefusedByDefault) {
   start_store();
   EXPECT_THAT(get_error(replace_in_url("\\?.*", "")), HasSubstr("SSL was required"));

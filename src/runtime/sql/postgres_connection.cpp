@@ -5,6 +5,7 @@
 #include <openssl/ssl.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <unistd.h>
 
 #include <array>
 #include <cstring>
@@ -99,6 +100,19 @@ SqlResult read_rows(PGresult* result) {
   return rows;
 }
 
+// libpq continues without its default client certificate if that file is absent, but not if it
+// cannot tell, as when this user may not enter HOME. A service file may name another certificate.
+bool is_default_certificate_unreachable(const PostgresSettings& settings) {
+  // NOLINTBEGIN(concurrency-mt-unsafe): a node never changes its environment.
+  const char* const home = std::getenv("HOME");
+  const bool may_name_certificate = settings.contains("sslcert") || settings.contains("service") ||
+                                    std::getenv("PGSSLCERT") != nullptr ||
+                                    std::getenv("PGSERVICE") != nullptr;
+  // NOLINTEND(concurrency-mt-unsafe)
+  return !may_name_certificate && home != nullptr &&
+         access(fmt::format("{}/.postgresql", home).c_str(), F_OK) != 0 && errno != ENOENT;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<PostgresConnection>> PostgresConnection::connect(
@@ -108,6 +122,10 @@ Result<std::unique_ptr<PostgresConnection>> PostgresConnection::connect(
   for (const auto& [keyword, value] : settings) {
     keywords.push_back(keyword.c_str());
     values.push_back(value.c_str());
+  }
+  if (is_default_certificate_unreachable(settings)) {
+    keywords.push_back("sslcert");
+    values.push_back("/dev/null/absent");
   }
   keywords.push_back(nullptr);
   values.push_back(nullptr);
