@@ -6,6 +6,8 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "common/enum_index.h"
+
 namespace tickwire {
 
 std::string_view to_string(StatusCode code) {
@@ -19,7 +21,7 @@ std::string_view to_string(StatusCode code) {
                               "unavailable",
                               "data_loss",
                               "internal"};
-  return kNames.at(static_cast<std::size_t>(code));
+  return kNames.at(get_enum_index(code));
 }
 
 void fail_check(std::string_view message, const std::source_location& location) {

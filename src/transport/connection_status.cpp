@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "common/enum_index.h"
+
 namespace tickwire {
 namespace {
 
@@ -40,7 +42,7 @@ constexpr auto kReasonTexts = std::to_array<ReasonText>({
 static_assert(kReasonTexts.size() == static_cast<std::size_t>(kLastDisconnectReason) + 1);
 
 const ReasonText& get_text(DisconnectReason reason) {
-  return kReasonTexts.at(static_cast<std::size_t>(reason));
+  return kReasonTexts.at(get_enum_index(reason));
 }
 
 }  // namespace
@@ -48,7 +50,7 @@ const ReasonText& get_text(DisconnectReason reason) {
 std::string_view to_string(ConnectionState state) {
   constexpr auto kNames =
       std::to_array<std::string_view>({"connecting", "connected", "reconnecting", "disconnected"});
-  return kNames.at(static_cast<std::size_t>(state));
+  return kNames.at(get_enum_index(state));
 }
 
 std::string_view to_string(DisconnectReason reason) { return get_text(reason).name; }
