@@ -21,4 +21,6 @@ its restored record by the original hash.
 An imported record has only a 64-bit hash of the first request. With 30 parameters, 2^30 sets of stated defaults are equal to a given request, and the hash
 has no structure that would test them together. Accepting the request after an unfinished search would confirm settings that the match may not have.
 
+Such a refusal no longer claims other settings. Its message says that the node cannot tell.
+
 **Tests.** `UnrecordedDefaultsTest`, and `UnrecordedDefaultsKnownIssueTest` for the open case.

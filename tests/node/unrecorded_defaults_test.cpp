@@ -71,6 +71,21 @@ TEST_F(UnrecordedDefaultsTest, MatchOfAnOlderReleaseAcceptsAnOmittedDefault) {
   EXPECT_EQ(repeat_creation(stating), StatusCode::kAlreadyExists);
 }
 
+TEST_F(UnrecordedDefaultsTest, UnfinishedSearchDoesNotClaimOtherSettings) {
+  start_with_defaults(30, 15);
+  import_record(game.build);
+  EXPECT_THAT(get_error(CreateMatchRequest{omitting}),
+              is_error(StatusCode::kAlreadyExists, "cannot tell"));
+}
+
+TEST_F(UnrecordedDefaultsTest, UnknownDefaultsOfAnOlderBuildDoNotCountAsOtherSettings) {
+  start_with_defaults(4, 2);
+  import_record("old");
+  omitting.build = "old";
+  EXPECT_THAT(get_error(CreateMatchRequest{omitting}),
+              is_error(StatusCode::kAlreadyExists, "cannot tell"));
+}
+
 using UnrecordedDefaultsKnownIssueTest = UnrecordedDefaultsTest;
 
 TEST_F(UnrecordedDefaultsKnownIssueTest, RepeatedCreationMayOmitManyOfManyDefaults) {

@@ -90,7 +90,9 @@ class Creation : public std::enable_shared_from_this<Creation> {
   }
 
   void handle_comparison(Incarnation incarnation, const Result<bool>& is_equal) {
-    if (!is_equal.is_ok()) {
+    if (is_equal.get_status().get_code() == StatusCode::kAlreadyExists) {
+      operation_->send_response({is_equal.get_status()});
+    } else if (!is_equal.is_ok()) {
       schedule_retry(is_equal.get_status().get_message());
     } else if (*is_equal) {
       read_status({spec_.match_id, incarnation});

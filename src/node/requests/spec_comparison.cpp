@@ -1,5 +1,6 @@
 #include "node/requests/spec_comparison.h"
 
+#include "common/error.h"
 #include "node/services/node_list.h"
 #include "node/services/spec_hash.h"
 
@@ -7,8 +8,9 @@ namespace tickwire {
 namespace {
 
 // Bounds the time for which a conflicting creation occupies the worker. It covers every set of up
-// to 10 parameters.
-constexpr std::size_t kMaxCandidateCount = 1024 + 2;
+// to this many parameters.
+constexpr std::size_t kMaxSearchedParameterCount = 10;
+constexpr std::size_t kMaxCandidateCount = (std::size_t{1} << kMaxSearchedParameterCount) + 2;
 
 // Asks whether `spec` would have `spec_hash` if it stated other defaults.
 struct CompareSpecRequest {
@@ -75,6 +77,23 @@ bool has_equal_settings(const CompareSpecRequest& request, const GameDefinition&
              : search_stated_defaults(request, game, /*may_remove=*/true);
 }
 
+// For a comparison that can prove only equality.
+Callback<Result<bool>> make_inconclusive_callback(const std::string& match_id,
+                                                  Callback<Result<bool>> callback) {
+  return [match_id, callback = std::move(callback)](const Result<bool>& is_equal) {
+    if (!is_equal.is_ok() || *is_equal) {
+      callback(is_equal);
+      return;
+    }
+    callback(
+        make_error(StatusCode::kAlreadyExists,
+                   R"(match "{}" exists, and another request has created it; this node cannot )"
+                   "tell whether the two differ only in the defaults that they state, so repeat "
+                   "that request unchanged",
+                   match_id));
+  };
+}
+
 }  // namespace
 
 void serve_spec_comparisons(ServiceContext& context) {
@@ -87,25 +106,31 @@ void serve_spec_comparisons(ServiceContext& context) {
 void compare_spec(ServiceContext& context, const MatchSpec& spec, const RecordIdentity& identity,
                   const Callback<Result<bool>>& callback) {
   const CompareSpecRequest request{spec, identity.spec_hash, identity.stated_defaults};
+  const bool is_recorded = identity.stated_defaults != kUnknownStatedDefaults;
+  const Callback<Result<bool>> inconclusive_callback =
+      make_inconclusive_callback(spec.match_id, callback);
   if (!spec.build.empty() && !identity.build.empty() && spec.build != identity.build) {
     callback(false);
   } else if (identity.spec_hash == 0 || identity.spec_hash == hash_spec(spec)) {
     callback(true);  // The hash is 0 for a match that is known only from a file without one.
   } else if (identity.build == context.game.build) {
-    callback(has_equal_settings(request, context.game));
+    const bool is_exact =
+        is_recorded || context.game.parameters.size() <= kMaxSearchedParameterCount;
+    (is_exact ? callback : inconclusive_callback)(has_equal_settings(request, context.game));
   } else {
     // Only the match's build knows its defaults.
     for (const NodeRecord* const node :
          context.nodes->shuffle_nodes(context.io.get_entropy().draw_id())) {
       if (node->build == identity.build) {
-        context.rpc.call(node->control_plane, request, {kPeerCallTimeout}, callback);
+        context.rpc.call(node->control_plane, request, {kPeerCallTimeout},
+                         is_recorded ? callback : inconclusive_callback);
         return;
       }
     }
     // A request without a build asks for this build's defaults, which the first request may have
     // stated.
-    callback(spec.build.empty() &&
-             search_stated_defaults(request, context.game, /*may_remove=*/false));
+    inconclusive_callback(spec.build.empty() &&
+                          search_stated_defaults(request, context.game, /*may_remove=*/false));
   }
 }
 
