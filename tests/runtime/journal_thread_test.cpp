@@ -55,7 +55,7 @@ class JournalThreadTest : public DirectoryTest {
   }
 
   JournalProgress get_progress(std::size_t worker_index) {
-    return journal->get_queue(worker_index).get_progress();
+    return journal->get_queue(worker_index).get_progress(read_monotonic_clock());
   }
 
   bool wait_for_notification(std::size_t worker_index, Duration timeout = kTestTimeout) {
@@ -111,6 +111,17 @@ TEST_F(JournalThreadTest, StalledFsyncDoesNotBlockTheWorker) {
 
   faults->store({});
   EXPECT_TRUE(wait_until([&] { return get_progress(0).durable_record_count == 1000; }));
+}
+
+TEST_F(JournalThreadTest, JournalIsUnhealthyWhileACommitHangs) {
+  const auto is_healthy_later = [&] {
+    return journal->get_queue(1).get_progress(read_monotonic_clock() + kMaxCommitTime).is_healthy;
+  };
+  faults->store({.fsync_delay = 1h});
+  append_record(0, true);
+  EXPECT_TRUE(wait_until([&] { return !is_healthy_later(); }));
+  faults->store({});
+  EXPECT_TRUE(wait_until(is_healthy_later));
 }
 
 TEST_F(JournalThreadTest, DestructorCommitsTheQueuedRecords) {

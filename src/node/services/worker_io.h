@@ -26,10 +26,14 @@ enum class BackgroundWork : std::uint8_t { kMatchStart, kCheckpoint, kDestructio
 // A primary reports the delay from a tick's scheduled time to each of these stages.
 enum class TickStage : std::uint8_t { kStarted, kReplicated, kReleased };
 
+// A disk that takes longer for one commit counts as hung.
+inline constexpr Duration kMaxCommitTime = 5s;
+
 struct JournalProgress {
   // The first `durable_record_count` records that this worker appended are fsynced, without a gap.
   std::uint64_t durable_record_count = 0;
-  // False while writes fail or the disk is short of space. Failed writes are retried, in order.
+  // False while writes fail or hang, or the disk is short of space. Failed writes are retried, in
+  // order.
   bool is_healthy = true;
   bool needs_trim = false;  // JournalWriter::needs_trim.
   // The further records that are fsynced, but may follow a gap. See JournalWriter::has_damaged_log.

@@ -67,6 +67,9 @@ void JournalThread::collect_records(JournalQueue& queue) {
 Status JournalThread::commit_records(JournalGuard::Scope scope) {
   const TimePoint start_time = read_monotonic_clock();
   const bool has_records = writer_->get_buffered_bytes() > 0;
+  for (JournalQueue& queue : queues_) {
+    queue.commit_start_time_ = start_time;
+  }
   Status status = guard_.restore_segments(*writer_, scope);
   status = status.is_ok()
                ? writer_->commit(/*reads_free_space=*/scope == JournalGuard::Scope::kAllSegments)
@@ -80,6 +83,7 @@ Status JournalThread::commit_records(JournalGuard::Scope scope) {
   for (JournalQueue& queue : queues_) {
     queue.needs_trim_ = writer_->needs_trim();
     bool should_notify = queue.is_healthy_.exchange(is_healthy) != is_healthy;
+    queue.commit_start_time_ = kNever;
     if (is_durable) {
       queue.durable_count_ = queue.appended_count_;
       should_notify |= std::exchange(queue.awaits_notification_, false);

@@ -19,8 +19,11 @@ class JournalQueue {
 
   void append_record(ByteSpan record, bool is_urgent);
   void start_commit() const { journal_wakeup_.notify(); }
-  [[nodiscard]] JournalProgress get_progress() const {
-    return {durable_count_, is_healthy_, needs_trim_, withheld_count_};
+  // The journal is also unhealthy if a commit has been running for kMaxCommitTime at `now`, of
+  // which there is no notification.
+  [[nodiscard]] JournalProgress get_progress(TimePoint now) const {
+    return {durable_count_, is_healthy_ && now - kMaxCommitTime < commit_start_time_.load(),
+            needs_trim_, withheld_count_};
   }
   // Notified when an urgent record is durable, and when the health changes. The worker may use it
   // for its other notifications too.
@@ -40,6 +43,7 @@ class JournalQueue {
   std::atomic<std::uint64_t> withheld_count_ = 0;
   std::atomic<bool> is_healthy_ = true;
   std::atomic<bool> needs_trim_ = false;
+  std::atomic<TimePoint> commit_start_time_ = kNever;  // kNever between commits.
   // The journal thread's.
   std::uint64_t appended_count_ = 0;
   bool awaits_notification_ = false;

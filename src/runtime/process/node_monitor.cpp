@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kMinWorkerSilence = 4 * kWorkerReportInterval;
 constexpr Duration kMaxWorkerSilence = 5s;
-constexpr Duration kMaxJournalSilence = 5s;
 constexpr Duration kStallConfirmationTime = 2s;
 
 LogLevel get_log_level(NodeEventKind kind) {
@@ -134,9 +133,9 @@ void NodeMonitor::handle_journal_commit(const JournalCommit& commit) {
 
 Status NodeMonitor::check_journal_health(TimePoint now) const {
   const std::scoped_lock lock(mutex_);
-  if (now - journal_commit_time_ > kMaxJournalSilence) {
+  if (now - journal_commit_time_ > kMaxCommitTime) {
     return make_error(StatusCode::kUnavailable, "the journal has waited over {} s for the disk",
-                      kMaxJournalSilence / 1s);
+                      kMaxCommitTime / 1s);
   }
   return journal_health_.is_ok()
              ? Status()

@@ -78,7 +78,7 @@ void WorkerThread::run_loop() {
     if (readiness.has_peer_input || worker_->get_next_deadline() <= start_time) {
       deliver_peer_input();
     }
-    deliver_notifications();
+    deliver_notifications(start_time);
     if (readiness.has_game_activity || games_.has_unanswered_request()) {
       deliver_game_activity();
     }
@@ -144,8 +144,8 @@ void WorkerThread::deliver_client_input() {
   client_input_time_ += read_monotonic_clock() - start_time;
 }
 
-void WorkerThread::deliver_notifications() {
-  const JournalProgress progress = journal_.get_progress();
+void WorkerThread::deliver_notifications(TimePoint now) {
+  const JournalProgress progress = journal_.get_progress(now);
   if (progress != journal_progress_) {
     journal_progress_ = progress;
     worker_->handle_journal_progress(progress, read_monotonic_clock());

@@ -40,7 +40,7 @@ class WorkerThread final : public ServiceThread<Worker, WorkerIo> {
   [[nodiscard]] bool can_exit_loop() const;
   void deliver_peer_input();
   void deliver_client_input();
-  void deliver_notifications();
+  void deliver_notifications(TimePoint now);
   void deliver_game_activity();
   void run_task();
   void record_busy_time(Duration duration);

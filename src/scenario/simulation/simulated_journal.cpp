@@ -111,7 +111,20 @@ void SimulatedJournal::run() {
   if (commit_end_time_ == kNever && commit_start_time_ <= now) {
     start_commit();
   }
-  timer_.schedule(commit_end_time_ == kNever ? commit_start_time_ : commit_end_time_);
+  if (hang_time_ <= now) {
+    report_hang();
+  }
+  timer_.schedule(commit_end_time_ == kNever ? commit_start_time_
+                                             : std::min(commit_end_time_, hang_time_));
+}
+
+void SimulatedJournal::report_hang() {
+  hang_time_ = kNever;
+  for (std::size_t index = 0; index < progress_.size(); ++index) {
+    if (std::exchange(progress_[index].is_healthy, false)) {
+      callback_(index, progress_[index]);
+    }
+  }
 }
 
 void SimulatedJournal::start_commit() {
@@ -122,11 +135,13 @@ void SimulatedJournal::start_commit() {
   queued_records_.clear();
   submitted_counts_ = appended_counts_;
   commit_start_time_ = kNever;
+  hang_time_ = queue_.get_time() + kMaxCommitTime;
   commit_end_time_ = queue_.get_time() + conditions_.fsync_delay +
                      draw_duration(random_, kMinSyncTime, kMaxSyncTime);
 }
 
 void SimulatedJournal::finish_commit() {
+  hang_time_ = kNever;
   commit_end_time_ = kNever;
   const bool is_durable = write_to_disk().is_ok();
   if (is_durable) {

@@ -48,6 +48,7 @@ class SimulatedJournal {
   void run_archive_tasks();
   void start_commit();
   void finish_commit();
+  void report_hang();
   Status write_to_disk();
 
   EventQueue& queue_;
@@ -70,6 +71,7 @@ class SimulatedJournal {
   std::optional<ArchiveStore> archive_store_;
   TimePoint commit_start_time_ = kNever;
   TimePoint commit_end_time_ = kNever;  // kNever unless a commit is in progress.
+  TimePoint hang_time_ = kNever;        // When that commit counts as hung, unless it does already.
 };
 
 }  // namespace tickwire
