@@ -38,6 +38,9 @@ Result<int> run_scenario(const RunArguments& arguments, const Application& appli
   TICKWIRE_RETURN_IF_ERROR(run);
   const int exit_status =
       publish_report(arguments.output, *scenario, RunMode::kReal, run->record, run->check_result);
+  if (exit_status != 0 && !run->game_output.empty()) {
+    fmt::print(stderr, "The game's output on one node begins with:\n{}", run->game_output);
+  }
   if (!directory.empty()) {
     TICKWIRE_RETURN_IF_ERROR(write_run_directory(directory, *scenario, run->record));
   }

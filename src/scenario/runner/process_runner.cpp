@@ -1,6 +1,7 @@
 #include "scenario/runner/process_runner.h"
 
 #include <csignal>
+#include <fstream>
 #include <set>
 
 #include "common/error.h"
@@ -63,6 +64,21 @@ Status copy_directory(const fs::path& source, const fs::path& destination) {
   return error ? make_error(StatusCode::kInternal, "copying {} to {}: {}", source.string(),
                             destination.string(), error.message())
                : Status();
+}
+
+// A node's own lines are JSON objects.
+std::string read_game_output(const LocalCluster& cluster) {
+  constexpr std::size_t kMaxOutputBytes = 2000;
+  std::string output;
+  for (const LocalNode& node : cluster.get_nodes()) {
+    std::ifstream log(output.empty() ? node.log_file : fs::path());
+    for (std::string line; output.size() < kMaxOutputBytes && std::getline(log, line);) {
+      if (!line.empty() && !line.starts_with('{')) {
+        output += line.substr(0, kMaxOutputBytes) + "\n";
+      }
+    }
+  }
+  return output;
 }
 
 void signal_descendants(pid_t pid, int signal_number) {
@@ -351,7 +367,7 @@ Result<CheckedRun> run_scenario_on_processes(const Scenario& scenario,
                         {.allows_data_loss = host.count_destroyed_disks() > 1,
                          .thread_count = get_allowed_cores().size()});
   CheckResult check_result = check_run(scenario, checker, *record);
-  return CheckedRun{std::move(*record), std::move(check_result)};
+  return CheckedRun{std::move(*record), std::move(check_result), read_game_output(**cluster)};
 }
 
 }  // namespace tickwire

@@ -21,6 +21,7 @@ struct ProcessRunOptions {
 struct CheckedRun {
   RunRecord record;
   CheckResult check_result;
+  std::string game_output{};  // The first lines that the games of one node have printed.
 };
 
 // Fails with kInvalidArgument if the scenario needs the simulator or more cores than there are.
