@@ -73,6 +73,7 @@ namespace Tickwire
             IntPtr server, string name, out double value);
         [DllImport(Library)] public static extern Status tw_server_get_string_parameter(
             IntPtr server, string name, out IntPtr value);
+        [DllImport(Library)] public static extern Status tw_server_exit_out_of_memory(IntPtr server);
         [DllImport(Library)] public static extern Status tw_server_fail(
             IntPtr server, string message);
         [DllImport(Library)] public static extern Status tw_server_save(

@@ -27,6 +27,7 @@ namespace Tickwire
             Schema = new Schema(CopyBytes(bytes, size));
             inputValues = new int[Schema.InputFieldCount];
             instance = this;
+            tw_server_exit_out_of_memory(IntPtr.Zero);  // Only binds the function, which needs memory.
         }
 
         public Schema Schema { get; }
@@ -164,13 +165,25 @@ namespace Tickwire
         {
             try
             {
-                instance.DispatchCall(ref call);
+                try
+                {
+                    instance.DispatchCall(ref call);
+                }
+                // A failed preload costs only its request, whereas every replica would exit.
+                catch (Exception exception) when (call.Kind == CallKind.PreloadLevel || !IsOutOfMemory(exception))
+                {
+                    tw_server_fail(server, ToValidText(exception.ToString()));
+                }
             }
-            catch (Exception exception)
+            catch (Exception exception) when (IsOutOfMemory(exception))
             {
-                tw_server_fail(server, ToValidText(exception.ToString()));
+                tw_server_exit_out_of_memory(server);
             }
         }
+
+        // A task or a static constructor wraps its exception.
+        static bool IsOutOfMemory(Exception exception) =>
+            exception != null && (exception is OutOfMemoryException || IsOutOfMemory(exception.InnerException));
 
         void DispatchCall(ref Call call)
         {

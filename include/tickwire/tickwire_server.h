@@ -121,6 +121,9 @@ TW_API tw_status tw_server_get_string_parameter(tw_server* server, const char* n
 
 // In any call. Fails a load or a preload, or else aborts the match, when the handler returns.
 TW_API tw_status tw_server_fail(tw_server* server, const char* message);
+// At any time, after a failed allocation. Ends the process, so that a standby takes over, and
+// returns only if `server` is NULL. A failed allocation of this library does the same.
+TW_API tw_status tw_server_exit_out_of_memory(tw_server* server);
 // In TW_CALL_SAVE. Appends to the bytes of a later TW_CALL_RESTORE, up to 1 MiB in all.
 TW_API tw_status tw_server_save(tw_server* server, const void* bytes, size_t size);
 // In TW_CALL_BACKEND_COMMAND.

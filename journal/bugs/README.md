@@ -254,6 +254,13 @@
 - [A flapping standby left hundreds of copies, which blocked results](flapping-standby-left-hundreds-of-copies.md)
 - [A full store gave no feed](full-store-gave-no-feed.md)
 - [Zombies at process 1, a lost OOM score, and games that a terminal stopped](game-process-surroundings.md)
+- [A failed scenario did not show why the game had exited](scenario-hid-game-output.md)
+- [`to_string` crashed in a GCC program with libraries from Clang](enum-argument-from-gcc.md)
+- [TLS to PostgreSQL failed if the node could not enter `HOME`](unreachable-home-directory.md)
+- [A node whose disk hung kept its primaries and took new ones](hung-disk-keeps-replicas.md)
+- [Level loads accumulated, threads kept a low priority, and daemons outlived the node](game-threads-and-children.md)
+- [The memory limit aborted a match in C# and in a relevance rule](memory-limit-aborts-match.md)
+- [A crash on another thread removed an innocent player](crash-on-other-thread.md)
 - [After a prune, `migrate` dropped results and reservations, and exited with 0](import-after-prune.md)
 - [A confirmed kick was dropped if its player had just crashed the game](kick-during-game-crash.md)
 - [A kick that waited for a lagging standby held up all later requests](kick-holds-later-requests.md)

@@ -20,4 +20,10 @@ inline constexpr std::string_view kEndRequestName = "$tickwire:end";
 // The key is neither a seat nor kNoPlayer, and the keys of two sites always differ.
 [[nodiscard]] PlayerIndex make_crash_key(CrashSite site, std::string_view name);
 
+// The key for a crash during the call of `seat` that other code of the game may have caused. It is
+// no seat, and no key of a CrashSite. Returns kNoPlayer if `seat` is the key of a request.
+[[nodiscard]] PlayerIndex make_suspect_key(PlayerIndex seat);
+// Returns the seat of a key from `make_suspect_key`, and kNoPlayer for any other key.
+[[nodiscard]] PlayerIndex get_suspect_seat(PlayerIndex key);
+
 }  // namespace tickwire

@@ -16,7 +16,8 @@ class Simulation;
 // No schema declares this type.
 inline constexpr EventType kInjectedEventType{0xffff};
 
-enum class GameFault : std::uint8_t { kCrash, kKill, kHang };
+// No command injects kCrashOnOtherThread, so only a FaultHook gets it.
+enum class GameFault : std::uint8_t { kCrash, kKill, kHang, kCrashOnOtherThread };
 
 // Replaces the SIGSEGV, SIGKILL or endless loop of an injected fault. If it returns, the tick
 // fails.

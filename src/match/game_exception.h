@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <new>
 #include <stdexcept>
 
 #include "common/error.h"
@@ -20,6 +22,9 @@ struct GameError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Set by a std::bad_alloc of the game. Only a game's own process reads and clears it.
+inline std::atomic<bool> has_allocation_failed = false;
+
 // Returns the result of `function`, or the exception of the game as an error.
 template <class Function>
 auto catch_game_exception(Function function) -> decltype(function()) {
@@ -32,6 +37,9 @@ auto catch_game_exception(Function function) -> decltype(function()) {
   } catch (const GameError& error) {
     return truncate_game_error({StatusCode::kInternal, error.what()});
   } catch (const std::exception& exception) {
+    if (dynamic_cast<const std::bad_alloc*>(&exception) != nullptr) {
+      has_allocation_failed = true;
+    }
     return truncate_game_error(
         make_error(StatusCode::kInternal, "the game threw an exception: {}", exception.what()));
   } catch (...) {

@@ -18,6 +18,7 @@ constexpr Tick kTimedTickInterval = 7;
 
 GameResponseParts GameServer::handle_request(const GameRequest& request) {
   header_.log_messages.clear();
+  selection_.error.clear();
   body_.clear();
   parts_ = {};
   header_.status = catch_game_exception([&] {
@@ -155,7 +156,6 @@ void GameServer::write_outputs(bool needs_saved_state, const ViewerMask& viewers
 void GameServer::select_objects(const World& world, const ViewerMask& viewers) {
   selection_.viewers = {};
   selection_.masks.clear();
-  selection_.error.clear();
   const TimePoint start_time = mask_ ? read_clock_() : TimePoint();
   ViewerMask sources{};
   for (PlayerIndex viewer = 0; mask_ && viewer < world.get_layout().viewer_capacity; ++viewer) {

@@ -31,7 +31,10 @@ class GameServer {
   // Returns the response, which is valid until the next call. An exception of the game is the
   // response's error.
   GameResponseParts handle_request(const GameRequest& request);
-  [[nodiscard]] bool has_request_failed() const { return !header_.status.is_ok(); }
+  // Also true if only the relevance rule has failed.
+  [[nodiscard]] bool has_request_failed() const {
+    return !header_.status.is_ok() || !selection_.error.empty();
+  }
 
  private:
   Status serve(const LoadGameRequest& request);

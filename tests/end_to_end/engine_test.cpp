@@ -170,6 +170,14 @@ TEST_F(ServerApiTest, CrashEvictsThePlayerWhoseCommandCausedIt) {
   EXPECT_THAT(send_command("history"), HasSubstr("leave 0 3"));
 }
 
+TEST_F(ServerApiTest, FailedAllocationInTheHandlerCausesAFailover) {
+  start_probe();
+  EXPECT_FALSE(
+      api->call(get_url(api_node), SendCommandRequest{"m", "out-of-memory"}).status.is_ok());
+  EXPECT_TRUE(wait_for_log_text(api_node, "ran out of memory"));
+  EXPECT_THAT(send_command("history"), HasSubstr("restore"));
+}
+
 TEST_F(ServerApiTest, FailureOfTheLoadOrOfATickReachesTheBackend) {
   start_game_cluster(kProbeFile);
   MatchSpec spec = make_spec({{"level", "missing"}});

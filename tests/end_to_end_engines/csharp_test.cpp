@@ -47,6 +47,14 @@ TEST_F(CSharpTest, ShooterPassesTheScenarioWith64PlayersAndAKilledPrimary) {
   run_shooter_scenario();
 }
 
+TEST_F(CSharpTest, FailedScenarioShowsWhyTheGameHasExited) {
+  build_shooter();
+  const CommandResult result =
+      run_command({"env", "-u", "LD_LIBRARY_PATH", kStockProgram, "--game",
+                   get_path("shooter.toml"), "scenario", "run", get_path("failover.toml")});
+  EXPECT_THAT(result, exits_with(1, "DllNotFoundException"));
+}
+
 TEST_F(CSharpTest, LevelAiPlayerAndArraysSurviveAFailover) {
   start_probe_cluster();
   start_match();
@@ -85,6 +93,15 @@ TEST_F(CSharpTest, CaughtExceptionIsHarmlessAndAnUncaughtOneAbortsTheMatch) {
   for (std::size_t index = 0; index < 3; ++index) {
     EXPECT_TRUE(cluster->is_node_running(index));
   }
+}
+
+TEST_F(CSharpTest, OutOfMemoryExceptionCausesAFailover) {
+  start_probe_cluster();
+  start_match({{"level", "first"}});
+  EXPECT_FALSE(
+      api->call(get_url(api_node), SendCommandRequest{"m", "out-of-memory"}).status.is_ok());
+  EXPECT_TRUE(wait_for_log_text(api_node, "ran out of memory"));
+  EXPECT_EQ(send_command("level"), "first");
 }
 
 TEST_F(CSharpTest, HalfOfASurrogatePairIsLoggedAndBytesAreNeverAltered) {

@@ -16,8 +16,8 @@ constexpr std::string_view kInputCorruptingCommand = "corrupt inputs";
 
 class FailingGame : public TestGame {
  public:
-  FailingGame(const MatchInfo& info, const FailurePredicate& should_fail)
-      : TestGame(info), should_fail_(should_fail) {}
+  FailingGame(const MatchInfo& info, const FailurePredicate& should_fail, const GameFault& fault)
+      : TestGame(info), should_fail_(should_fail), fault_(fault) {}
 
   void apply_input(TickContext& context, InputContext& input) override {
     if (has_corrupt_inputs_) {
@@ -62,11 +62,12 @@ class FailingGame : public TestGame {
 
   void inject_failure(TickContext& context, const InputContext* input) const {
     if (should_fail_ && should_fail_(input)) {
-      inject_fault(context, GameFault::kKill);
+      inject_fault(context, fault_);
     }
   }
 
   const FailurePredicate& should_fail_;
+  const GameFault& fault_;
   bool has_corrupt_state_ = false;
   bool has_corrupt_inputs_ = false;
 };
@@ -81,7 +82,7 @@ class CrashingPlayersTest : public ClusterTest, public testing::WithParamInterfa
   CrashingPlayersTest() {
     game.create_match = [this, create_setup = game.create_match](const MatchInfo& info) {
       Result<MatchSetup> setup = create_setup(info);
-      setup->game = std::make_unique<FailingGame>(info, should_fail);
+      setup->game = std::make_unique<FailingGame>(info, should_fail, fault);
       setup->is_deterministic = false;
       return setup;
     };
@@ -132,6 +133,7 @@ class CrashingPlayersTest : public ClusterTest, public testing::WithParamInterfa
 
   std::string_view command = kCrashCommand;
   FailurePredicate should_fail;
+  GameFault fault = GameFault::kKill;  // For `should_fail`.
   std::vector<Client*> clients;
 };
 
@@ -306,6 +308,49 @@ TEST_P(KilledPrimaryTest, StepThatAlwaysGetsItsProcessKilledAbortsOnlyTheMatch) 
   EXPECT_EQ(cluster->get_record("m").config.abort_cause, AbortCause::kGameCrash);
 }
 
+class OtherThreadCrashTest : public KilledPrimaryTest {
+ protected:
+  OtherThreadCrashTest() {
+    fault = GameFault::kCrashOnOtherThread;
+    start_inputs();
+  }
+};
+
+TEST_P(OtherThreadCrashTest, CrashesDuringTheInputsOfTwoPlayersRemoveNobody) {
+  PlayerIndex player = kNoPlayer;
+  should_fail = [&](const InputContext* input) {
+    const bool crashes = input != nullptr && input->player == player;
+    player = crashes ? kNoPlayer : player;
+    return crashes;
+  };
+  for (const PlayerIndex next_player : std::array<PlayerIndex, 2>{0, 1}) {
+    player = next_player;
+    cluster->run_for(2s);
+  }
+  EXPECT_EQ(count_crashes(), 2);
+  EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount);
+}
+
+// A game may run a player's input on a job thread.
+TEST_P(OtherThreadCrashTest, InputThatCrashesAgainEvictsItsPlayerAndCountsOnce) {
+  should_fail = [](const InputContext* input) {
+    return input != nullptr && (input->player == 3 || input->player == 5) && input->sequence >= 60;
+  };
+  cluster->run_for(10s);
+  EXPECT_EQ(count_crashes(), 4);
+  EXPECT_EQ(clients[3]->get_disconnect_reason(), DisconnectReason::kCrashedGame);
+  EXPECT_EQ(clients[5]->get_disconnect_reason(), DisconnectReason::kCrashedGame);
+  EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount - 2);
+}
+
+TEST_P(OtherThreadCrashTest, CrashesInEveryInputAbortTheMatch) {
+  should_fail = [](const InputContext* input) { return input != nullptr; };
+  cluster->run_for(10s);
+  EXPECT_LE(count_crashes(), 6);
+  EXPECT_EQ(cluster->get_record("m").config.abort_cause, AbortCause::kGameCrash);
+}
+
+INSTANTIATE_TEST_SUITE_P(RestoreTimes, OtherThreadCrashTest, testing::Values(0, 200));
 INSTANTIATE_TEST_SUITE_P(RestoreTimes, CrashingPlayersTest, testing::Values(0, 200));
 INSTANTIATE_TEST_SUITE_P(RestoreTimes, KilledPrimaryTest, testing::Values(0, 200));
 

@@ -133,18 +133,6 @@ class GameKnownIssueTest : public ClusterTest {
   bool is_deterministic = true;
 };
 
-// To the node, a crash on another thread is one during an input that does not recur.
-TEST_F(GameKnownIssueTest, CrashOnAnotherThreadDuringAnInputRemovesNoPlayer) {
-  is_deterministic = false;
-  start_playing();
-  control.crashing_call = GameCall::kApplyInput;
-  control.remaining_crash_count = 1;
-  cluster->run_for(2s);
-  ASSERT_EQ(count_events(NodeEventKind::kGameCrashed), 1);
-  expect_known_failure(
-      [&] { EXPECT_EQ(get_client().get_disconnect_reason(), DisconnectReason::kNone); });
-}
-
 using GameRecoveryTest = GameKnownIssueTest;
 
 TEST_F(GameRecoveryTest, MatchWhoseReplicasHaveLostTheirGamesIsAbortedAfterItsPrimaryFails) {

@@ -134,6 +134,11 @@ tw_status tw_server_fail(tw_server* server, const char* message) {
   });
 }
 
+tw_status tw_server_exit_out_of_memory(tw_server* server) {
+  return run_server_call(server,
+                         [&]() -> Status { server->channel.connection.exit_out_of_memory(); });
+}
+
 tw_status tw_server_save(tw_server* server, const void* bytes, size_t size) {
   return run_scoped_call(server, match_kind(TW_CALL_SAVE), "TW_CALL_SAVE", [&]() -> Status {
     Bytes& saved = *server->scope.saved_state;

@@ -276,7 +276,9 @@ tw_status tw_server_handle_request(tw_server* server, double timeout_ms, tw_call
     }
     server->handler = handler;
     server->user_data = user_data;
-    connection.send_response(server->game_server.handle_request(**request));
+    const GameResponseParts response = server->game_server.handle_request(**request);
+    connection.exit_if_allocation_failed(server->game_server);
+    connection.send_response(response);
     server->scope = {};  // A handler in C++ may have thrown.
     server->handler = nullptr;
     return {};

@@ -36,10 +36,17 @@ struct tw_server {
 
 namespace tickwire::c_api {
 
-// Runs `body`, which returns a Status.
+// Runs `body`, which returns a Status. A failed allocation ends the process, because it may have
+// interrupted a change of the world.
 template <class Body>
 tw_status run_server_call(tw_server* server, Body body) noexcept {
-  return server == nullptr ? TW_INVALID_ARGUMENT : run_guarded(&server->error, body);
+  return server == nullptr ? TW_INVALID_ARGUMENT : run_guarded(&server->error, [&]() -> Status {
+    try {
+      return body();
+    } catch (const std::bad_alloc&) {
+      server->channel.connection.exit_out_of_memory();
+    }
+  });
 }
 
 // The same, but returns an error that names `allowed_calls` unless `is_allowed(scope)` holds.

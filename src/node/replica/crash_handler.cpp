@@ -45,6 +45,10 @@ CrashCause find_crash_cause(PlayerIndex reported_key, const Frame& frame, const 
   if (!is_first_crash && request.key != kNoPlayer) {
     return request;
   }
+  if (const PlayerIndex seat = get_suspect_seat(reported_key); seat != kNoPlayer) {
+    return {reported_key,
+            fmt::format("; the call of seat {} was running, but may not be the cause", seat)};
+  }
   for (const SeatChange& change : frame.seat_changes) {
     if (change.player == reported_key && change.kind == SeatChange::Kind::kJoin) {
       return {make_crash_key(CrashSite::kJoin, change.player_id),
@@ -65,11 +69,26 @@ CrashCause find_crash_cause(PlayerIndex reported_key, const Frame& frame, const 
           fmt::format(R"(; evicting player "{}")", player_id)};
 }
 
+bool is_suspicion(const GameCrash& crash) { return get_suspect_seat(crash.player) != kNoPlayer; }
+
+// A second crash in the call of the same seat confirms the suspicion, and replaces the first in
+// `crashes`. Returns the seat then, and otherwise `reported_key`.
+PlayerIndex confirm_suspicion(PlayerIndex reported_key, std::vector<GameCrash>& crashes) {
+  const PlayerIndex seat = get_suspect_seat(reported_key);
+  const auto earlier = std::ranges::find(crashes, reported_key, &GameCrash::player);
+  if (seat == kNoPlayer || earlier == crashes.end()) {
+    return reported_key;
+  }
+  crashes.erase(earlier);
+  return seat;
+}
+
 }  // namespace
 
 std::vector<GameCrash> CrashHandler::get_crashes() const {
   const auto get_order = [](const std::vector<GameCrash>& crashes) {
-    return std::pair(crashes.empty() ? 0 : crashes.back().tick, crashes.size());
+    return std::tuple(crashes.empty() ? 0 : crashes.back().tick, crashes.size(),
+                      -std::ranges::count_if(crashes, is_suspicion));
   };
   const std::vector<GameCrash> recorded = read_game_crashes(context_.replica.get_config());
   return select_recent_crashes(get_order(recorded) >= get_order(crashes_) ? recorded : crashes_,
@@ -78,11 +97,13 @@ std::vector<GameCrash> CrashHandler::get_crashes() const {
 
 std::optional<MatchAbort> CrashHandler::handle_crash(const GameCrashReport& report) {
   std::vector<GameCrash> crashes = get_crashes();
+  const bool is_first_crash = crashes.empty();
+  const PlayerIndex reported_key = confirm_suspicion(report.player, crashes);
   const Frame* const frame = runner_.find_started_frame();
   const CrashCause cause =
       frame == nullptr ? CrashCause()
-                       : find_crash_cause(report.player, *frame,
-                                          runner_.get_match().get_seat_table(), crashes.empty());
+                       : find_crash_cause(reported_key, *frame,
+                                          runner_.get_match().get_seat_table(), is_first_crash);
   context_.report_event(NodeEventKind::kGameCrashed,
                         report.cause.get_message() + cause.description);
   runner_.return_backend_requests(report.player);

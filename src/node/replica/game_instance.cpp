@@ -1,5 +1,6 @@
 #include "node/replica/game_instance.h"
 
+#include "match/crash_key.h"
 #include "match/game_exception.h"
 #include "node/services/control.h"
 
@@ -132,11 +133,17 @@ void GameInstance::check_load_timeout() {
 void GameInstance::check_tick_timeout(Duration elapsed) {
   const Duration timeout = context_.options.game_tick_timeout;
   process_->lower_priority();
+  const PlayerIndex player = process_->get_executing_player();
+  if (std::exchange(pending_->player, player) != player) {
+    pending_->player_start = elapsed;
+  }
   if (timeout > 0s && elapsed >= timeout &&
       (elapsed >= kMaxTickTimeoutFactor * timeout ||
        elapsed - process_->read_cpu_wait() >= timeout)) {
+    const bool has_used_most_time = 2 * pending_->player_start <= elapsed;
     record_crash(
         make_error(StatusCode::kInternal, "the game did not return within {} ms", timeout / 1ms));
+    crash_player_ = has_used_most_time ? player : make_suspect_key(player);
     return;
   }
   schedule_check(kTickCheckInterval,

@@ -37,7 +37,8 @@ class GameInstance {
 
   // Not OK once the process has ended, or was ended for a timeout.
   [[nodiscard]] const Status& get_crash() const { return crash_; }
-  // The player that the game was handling at its crash, or kNoPlayer.
+  // GameProcess::get_executing_player at the crash. After a timeout, it is a suspect key unless
+  // that player has used half of the time.
   [[nodiscard]] PlayerIndex get_crash_player() const { return crash_player_; }
 
   // Set by GameLoader.
@@ -48,6 +49,8 @@ class GameInstance {
   struct PendingRequest {
     TimePoint start_time;
     std::optional<Duration> start_cpu_time{};  // Only for `start_request`.
+    PlayerIndex player = kNoPlayer;            // The executing one at the last check.
+    Duration player_start{};  // The request's duration at the first check with that player.
   };
 
   void send_request(const GameRequest& request, bool is_awaited);

@@ -22,7 +22,8 @@ class GameProcess {
   // when there may be either.
   virtual std::optional<Result<ByteSpan>> poll_response(Duration max_wait) = 0;
   // The player whose join, input or command the game is handling, or was when its process ended.
-  // For a request of the backend, it is that request's make_crash_key.
+  // For a request of the backend, it is that request's make_crash_key. It is the make_suspect_key
+  // of either if another thread, SIGKILL or the memory limit has ended the process.
   [[nodiscard]] virtual PlayerIndex get_executing_player() const = 0;
 
   // Leaves the game about a tenth of a busy core until it has answered.

@@ -10,12 +10,13 @@
 
 #include <csignal>
 #include <cstdio>
-#include <fstream>
 #include <map>
 
 #include "match/game_exception.h"
+#include "runtime/game/child_processes.h"
 #include "runtime/game/engine_process.h"
 #include "runtime/game/game_main.h"
+#include "runtime/game/memory_limit.h"
 
 namespace tickwire {
 namespace {
@@ -40,25 +41,12 @@ struct ProcessRequest {
                 .msg_controllen = control.size()};
 };
 
-// RLIMIT_DATA, unlike RLIMIT_AS, ignores the address space that a runtime only reserves.
-void limit_memory(std::uint64_t limit_bytes) {
-  std::ofstream("/proc/self/oom_score_adj") << "1000";  // A locale would format a number.
-  std::ifstream status("/proc/self/status");
-  std::uint64_t inherited_kib = 0;
-  for (std::string word; status >> word && word != "VmData:";) {
-  }
-  status >> inherited_kib;
-  if (rlimit limit{}; limit_bytes > 0 && getrlimit(RLIMIT_DATA, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max =
-        std::min<rlim_t>(limit.rlim_max, inherited_kib * 1024 + limit_bytes);
-    setrlimit(RLIMIT_DATA, &limit);
-  }
-}
-
 class ServerLoop {
  public:
   ServerLoop(const GameDefinition& game, FileDescriptor socket)
       : game_(game), socket_(std::move(socket)) {
+    getrlimit(RLIMIT_NOFILE, &descriptor_limit_);
+    raise_descriptor_limit();
     sigemptyset(&child_signal_);
     sigaddset(&child_signal_, SIGCHLD);
     std::signal(SIGCHLD, SIG_DFL);
@@ -108,12 +96,16 @@ class ServerLoop {
   void reap_children() {
     for (signalfd_siginfo event{}; read(child_events_.get(), &event, sizeof event) > 0;) {
     }
-    int status = 0;
-    for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
-      if (const auto child = children_.extract(pid)) {
-        kill(-pid, SIGKILL);  // The processes that the game has started.
-        send_game_notice(child.mapped().socket, {GameNotice::Kind::kExited, status});
+    bool has_reaped = false;
+    while (const std::optional<ChildExit> exit = reap_child()) {
+      has_reaped = true;
+      if (const auto child = children_.extract(exit->pid)) {
+        kill(-exit->pid, SIGKILL);  // The processes that the game has started in its group.
+        send_game_notice(child.mapped().socket, exit->notice);
       }
+    }
+    if (has_reaped) {
+      kill_orphans([this](pid_t game_pid) { return children_.contains(game_pid); });
     }
   }
 
@@ -147,12 +139,15 @@ class ServerLoop {
       _exit(EXIT_FAILURE);
     }
     setpgid(0, 0);
+    mark_game_process();
     set_thread_name("game");
     children_.clear();
     socket_ = {};
     child_events_ = {};
     sigprocmask(SIG_UNBLOCK, &child_signal_, nullptr);
+    raise_oom_score();
     limit_memory(options.memory_limit_bytes);
+    setrlimit(RLIMIT_NOFILE, &descriptor_limit_);  // `select` cannot take a higher descriptor.
     send_game_notice(socket, {GameNotice::Kind::kStarted, getpid()});
     std::optional<GameDefinition> failing_game;  // Reports why an engine's command did not start.
     if (const GameFile* const file = find_game_file(game_)) {
@@ -170,6 +165,7 @@ class ServerLoop {
 
   const GameDefinition& game_;
   FileDescriptor socket_;
+  rlimit descriptor_limit_{};  // That of the program, which the games get.
   sigset_t child_signal_{};
   FileDescriptor child_events_;
   std::map<pid_t, Child> children_;
@@ -182,7 +178,6 @@ class ServerLoop {
   for (const int signal_number : {SIGTERM, SIGINT, SIGHUP, SIGPIPE, SIGTTIN, SIGTTOU}) {
     std::signal(signal_number, SIG_IGN);
   }
-  raise_descriptor_limit();
   std::setvbuf(stdout, nullptr, _IOLBF, 0);  // A crash must not lose the lines before it.
   prctl(PR_SET_CHILD_SUBREAPER, 1);          // A node that is process 1 reaps no orphan.
   prctl(PR_SET_PDEATHSIG, SIGKILL);          // Until the loop can notice the end of the node.
@@ -195,6 +190,7 @@ class ServerLoop {
   if (status.is_ok()) {
     ServerLoop(game, std::move(socket)).run();
   }
+  end_descendants(read_monotonic_clock() + kGameExitTimeout);
   _exit(EXIT_SUCCESS);
 }
 

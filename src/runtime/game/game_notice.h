@@ -9,11 +9,12 @@ namespace tickwire {
 
 struct GameNotice {
   enum class Kind : std::uint32_t {
-    kStarted,     // The first from the game. `value` is its process id.
-    kMessage,     // In either direction. `value` is the size of the message in the memory.
-    kExited,      // From the fork server. `value` is the status of waitpid.
-    kForkFailed,  // From the fork server. `value` is errno.
-    kClosed,      // Never sent: the other end is closed, or has sent something else.
+    kStarted,           // The first from the game. `value` is its process id.
+    kMessage,           // In either direction. `value` is the size of the message in the memory.
+    kExited,            // From the fork server. `value` is the status of waitpid.
+    kForkFailed,        // From the fork server. `value` is errno.
+    kEndedFromOutside,  // As kExited, if another thread or SIGKILL has ended the main thread.
+    kClosed,            // Never sent: the other end is closed, or has sent something else.
   };
 
   Kind kind = Kind::kClosed;

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "common/error.h"
+#include "match/crash_key.h"
 #include "runtime/game/game_channel.h"
 #include "runtime/game/game_priority.h"
 #include "runtime/system/process_usage.h"
@@ -25,12 +26,13 @@ Duration read_thread_wait(const std::filesystem::path& directory) {
 
 std::string describe_end(const GameNotice& notice) {
   using Kind = GameNotice::Kind;
-  if (notice.kind == Kind::kExited && WIFSIGNALED(notice.value)) {
+  const bool has_exited = notice.kind == Kind::kExited || notice.kind == Kind::kEndedFromOutside;
+  if (has_exited && WIFSIGNALED(notice.value)) {
     const char* const name = sigabbrev_np(WTERMSIG(notice.value));
     return name != nullptr ? fmt::format("was ended by SIG{}", name)
                            : fmt::format("was ended by signal {}", WTERMSIG(notice.value));
   }
-  if (notice.kind == Kind::kExited) {
+  if (has_exited) {
     return fmt::format("exited with status {}", WEXITSTATUS(notice.value));
   }
   return "has closed or misused its channel";
@@ -91,7 +93,8 @@ class GameProcessSet::Process final : public GameProcess {
       if (notice->kind == Kind::kMessage && size <= kMaxGameMessageBytes) {
         set_unanswered(false);
         if (std::exchange(has_low_priority_, false)) {
-          restore_thread_priority(pid_);
+          restore_priorities(pid_, get_late_tick_nice_value(get_own_nice_value()),
+                             get_own_nice_value());
         }
         return ByteSpan(memory_->message).first(size);
       }
@@ -105,7 +108,8 @@ class GameProcessSet::Process final : public GameProcess {
   }
 
   [[nodiscard]] PlayerIndex get_executing_player() const override {
-    return memory_ ? memory_->executing_player.load() : kNoPlayer;
+    const PlayerIndex player = memory_ ? memory_->executing_player.load() : kNoPlayer;
+    return is_cause_unknown_ ? make_suspect_key(player) : player;
   }
 
   void lower_priority() override {
@@ -113,7 +117,8 @@ class GameProcessSet::Process final : public GameProcess {
       earlier_wait_ = read_main_thread_wait();
     }
     if (set_.can_raise_priority_ && pid_ > 0 && !has_low_priority_) {
-      has_low_priority_ = lower_thread_priority(pid_, /*earlier_request_count=*/0);
+      has_low_priority_ =
+          lower_thread_priority(pid_, get_late_tick_nice_value(get_own_nice_value()));
     }
   }
 
@@ -170,6 +175,9 @@ class GameProcessSet::Process final : public GameProcess {
     } else {
       end_ = make_error(StatusCode::kInternal, "the game's process {}", describe_end(notice));
     }
+    // The allocation that fails need not be the one that has used up the memory.
+    is_cause_unknown_ =
+        notice.kind == GameNotice::Kind::kEndedFromOutside || memory_->is_out_of_memory != 0;
     pid_ = 0;  // The id may be reused. The fork server kills a process that is still running.
   }
 
@@ -187,6 +195,7 @@ class GameProcessSet::Process final : public GameProcess {
   pid_t pid_ = 0;
   bool is_unanswered_ = false;
   bool has_low_priority_ = false;
+  bool is_cause_unknown_ = false;         // The executing call may not have ended the process.
   std::optional<Duration> earlier_wait_;  // At this request's first `lower_priority`.
   Status end_;  // Not OK once the process has ended. Last, because `start` sets the others.
 };

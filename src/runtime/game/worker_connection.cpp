@@ -1,6 +1,9 @@
 #include "runtime/game/worker_connection.h"
 
+#include <unistd.h>
+
 #include "common/error.h"
+#include "match/game_exception.h"
 
 namespace tickwire {
 
@@ -47,6 +50,17 @@ void WorkerConnection::send_response(const GameResponseParts& parts) {
     size += part.size();
   }
   memory_->response_signal.post_message(socket_, size);
+}
+
+void WorkerConnection::exit_out_of_memory() {
+  memory_->is_out_of_memory = 1;
+  _exit(EXIT_FAILURE);
+}
+
+void WorkerConnection::exit_if_allocation_failed(const GameServer& server) {
+  if (has_allocation_failed.exchange(false) && server.has_request_failed()) {
+    exit_out_of_memory();
+  }
 }
 
 }  // namespace tickwire

@@ -18,6 +18,12 @@ class WorkerConnection {
   // Answers the last request. A response above kMaxGameMessageBytes is replaced by an error.
   void send_response(const GameResponseParts& parts);
 
+  // Ends the process as a crash, whose cause the worker reports as the memory limit.
+  [[noreturn]] void exit_out_of_memory();
+  // Does so if a failed allocation has failed the last request of `server`, which would otherwise
+  // abort the match. Call it before `send_response`.
+  void exit_if_allocation_failed(const GameServer& server);
+
   GameMemory& get_memory() { return *memory_; }
 
  private:

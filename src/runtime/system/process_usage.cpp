@@ -57,6 +57,7 @@ std::vector<pid_t> list_child_processes(pid_t pid) {
   std::vector<pid_t> children;
   for (const std::filesystem::path& thread : list_thread_directories(pid)) {
     std::ifstream file(thread / "children");
+    file.imbue(std::locale::classic());  // A space may be another locale's digit separator.
     for (pid_t child = 0; file >> child;) {
       children.push_back(child);
     }

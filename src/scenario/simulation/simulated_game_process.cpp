@@ -1,13 +1,16 @@
 #include "scenario/simulation/simulated_game_process.h"
 
 #include "common/error.h"
+#include "match/crash_key.h"
 
 namespace tickwire {
 
 SimulatedGameProcess::SimulatedGameProcess(Host host)
     : host_(std::move(host)), server_(host_.game, executing_player_, [this](GameFault fault) {
         fault_ = fault;
-        fault_player_ = executing_player_;
+        fault_player_ = fault == GameFault::kCrashOnOtherThread
+                            ? make_suspect_key(executing_player_)
+                            : executing_player_.load();
       }) {
   // The worker charges the game's own time. A nonzero duration only marks a tick as timed.
   server_.set_clock([time = TimePoint()]() mutable { return time += 1ns; });
@@ -79,7 +82,7 @@ std::optional<Result<ByteSpan>> SimulatedGameProcess::poll_response(Duration max
   }
   if (fault_ && fault_ != GameFault::kHang) {
     return make_error(StatusCode::kInternal, "the game's process was ended by {}",
-                      fault_ == GameFault::kCrash ? "SIGSEGV" : "SIGKILL");
+                      fault_ == GameFault::kKill ? "SIGKILL" : "SIGSEGV");
   }
   due_time_ = kNever;
   return ByteSpan(response_);

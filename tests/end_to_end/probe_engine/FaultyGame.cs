@@ -59,7 +59,7 @@ sealed class FaultyGame : Game
         {
             return RunCommand(server, command);
         }
-        catch (Exception exception) when (command != "uncaught")
+        catch (Exception exception) when (command != "uncaught" && command != "out-of-memory")
         {
             GC.Collect();
             string detail = exception is TickwireException ? exception.Message : exception.GetType().Name;
@@ -82,6 +82,7 @@ sealed class FaultyGame : Game
             case "add-ai": server.SetAiPlayerCount(1); return "";
             case "log-half": server.Log(LogLevel.Info, "name \U0001F600".Substring(0, 6)); return "logged";
             case "state": return DescribeState(server);
+            case "out-of-memory": throw new AggregateException(new OutOfMemoryException());
             case "divide": return (1 / zero).ToString();
             case "misuse": return server.Spawn(10).ToString();
             case "overrun": server.ReadNumbers(default(Field), new ObjectId[2], 2, new double[1]); return "";

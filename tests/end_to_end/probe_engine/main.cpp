@@ -133,6 +133,8 @@ std::string run_backend_command(const tw_call& call, const std::string& command)
     require_ok(tw_server_log(server, TW_LOG_WARNING, "logged by the probe"));
   } else if (command == "fail") {
     tw_server_fail(server, "failed on request");
+  } else if (command == "out-of-memory") {
+    throw std::bad_alloc();
   }
   return command == "misuse"   ? misuse_api()
          : command == "match"  ? describe_match()
