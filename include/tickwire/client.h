@@ -29,7 +29,10 @@ class ClientListener {
   virtual void handle_primary_change(Term /*term*/) {}
   // Called for every applied view, in tick order. `changes` is relative to the previous view.
   virtual void handle_view(const World& /*view*/, const ViewChanges& /*changes*/) {}
-  // Every input and command up to `sequence` is applied and replicated. Called when it grows.
+  // Every input and command up to `sequence` is applied, and survives a failover. Called when it
+  // grows.
+  virtual void handle_input_replication(InputSequence /*sequence*/) {}
+  // The same, once two disks have those inputs, so that they also survive a power loss.
   virtual void handle_input_acknowledgement(InputSequence /*sequence*/) {}
   // The outcome of an InputContext::spawn in prediction. `spawn_key` is the value of the object's
   // TypeInfo::spawn_key_field, which identifies it in predicted worlds and views for 63,000

@@ -351,3 +351,4 @@
 - [A standby behind a long queue stayed listed](standby-behind-a-queue.md)
 - [A slow machine got standbys because it was empty](empty-slow-machine-gets-standbys.md)
 - [A nearly full worker refused the standby that a takeover waited for](stalled-match-refused-a-standby.md)
+- [A power loss of the cluster lost acknowledged inputs](acknowledged-input-lost-in-power-loss.md)

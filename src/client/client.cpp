@@ -111,6 +111,11 @@ class Client::Implementation {
     if (options.listener == nullptr) {
       return;
     }
+    if (const InputSequence sequence = connection.get_replicated_input();
+        sequence > replicated_sequence_) {
+      replicated_sequence_ = sequence;
+      options.listener->handle_input_replication(sequence);
+    }
     if (const InputSequence sequence = connection.get_acknowledged_input();
         sequence > reported_sequence_) {
       reported_sequence_ = sequence;
@@ -220,6 +225,7 @@ class Client::Implementation {
 
   TimePoint prefetch_time_ = TimePoint::min();
   Term term_ = 0;
+  InputSequence replicated_sequence_ = 0;
   InputSequence reported_sequence_ = 0;
   ConnectionState reported_state_ = ConnectionState::kConnecting;
 };

@@ -82,6 +82,7 @@ DatagramFault ClientSession::handle_datagram(const Address& source, ByteSpan dat
     return DatagramFault::kNone;
   }
   inputs_.acknowledge(*applied_input, now);
+  acknowledgements_.record_position(message.tick, *applied_input, message.saved_tick);
   handle_primary_message(message, now);
   if (delivery.snapshot && message.tick > view_tick_) {
     snapshot = {.tick = message.tick,
@@ -344,7 +345,8 @@ void ClientSession::describe_link(ConnectionStats& stats) const {
   stats.is_link_too_slow = link_status_.is_too_slow;
   stats.term = replicas_.get_term();
   stats.primary_address = replicas_.get_primary().get_replica().address;
-  stats.unacknowledged_input_count = inputs_.get_pending_count();
+  stats.unacknowledged_input_count =
+      inputs_.get_submitted() - std::max(get_saved_input(), admission_.first_input - 1);
 }
 
 }  // namespace tickwire

@@ -4,6 +4,7 @@
 #include "client/closing_schedule.h"
 #include "client/connection.h"
 #include "client/event_lane.h"
+#include "client/input_acknowledgements.h"
 #include "client/input_lane.h"
 #include "client/replica_set.h"
 #include "client/server_clock.h"
@@ -35,6 +36,9 @@ class ClientSession {
   void end(DisconnectReason reason);
 
   [[nodiscard]] InputLane& get_inputs() { return inputs_; }
+  [[nodiscard]] InputSequence get_saved_input() const {
+    return acknowledgements_.get_saved_input();
+  }
   [[nodiscard]] EventLane& get_events() { return events_; }
   [[nodiscard]] const ReplicaSet& get_replicas() const { return replicas_; }
   [[nodiscard]] const ServerClock& get_clock() const { return clock_; }
@@ -67,6 +71,7 @@ class ClientSession {
   Duration tick_period_;
   ReplicaSet replicas_;
   InputLane inputs_;
+  InputAcknowledgements acknowledgements_;
   EventLane events_;
   ServerClock clock_;
   SnapshotReorderBuffer early_snapshots_;

@@ -204,6 +204,11 @@ TimePoint ClientConnection::get_next_input_time() const {
 }
 
 InputSequence ClientConnection::get_acknowledged_input() const {
+  const auto& session = implementation_->session;
+  return session ? session->get_saved_input() : 0;
+}
+
+InputSequence ClientConnection::get_replicated_input() const {
   auto& session = implementation_->session;
   return session ? session->get_inputs().get_acknowledged() : 0;
 }

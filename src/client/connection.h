@@ -75,7 +75,9 @@ class ClientConnection {
   // Returns when the next input is due: about one tick after the previous one, adjusted so that
   // inputs reach the server just in time. kNever while `submit_input` would fail.
   [[nodiscard]] TimePoint get_next_input_time() const;
-  // Every input and command up to this one is applied and replicated.
+  // Every input and command up to this one is applied and replicated, and is no longer resent.
+  [[nodiscard]] InputSequence get_replicated_input() const;
+  // Every input and command up to this one is applied in a saved tick.
   [[nodiscard]] InputSequence get_acknowledged_input() const;
 
   // Runs the timers and sends what is due. Cheap if nothing is. While the calls have a

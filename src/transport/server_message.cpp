@@ -12,12 +12,24 @@ constexpr std::uint64_t kHasPayloadSize = 2;
 constexpr std::uint64_t kHasPacketOffset = 4;
 constexpr unsigned kShardFlagBitCount = 3;
 
+// The low bits of the term's number are the count of unsaved ticks. Their maximum means that the
+// count follows the tick, so it costs a byte only while the disks lag.
+constexpr unsigned kUnsavedBitCount = 3;
+constexpr Tick kMaxShortUnsavedCount = (1U << kUnsavedBitCount) - 1;
+
 // Appends with one call, because each growth of the output costs more than a field.
 void write_position(const ServerMessage& message, ByteWriter& writer) {
-  std::array<std::byte, 4 * kMaxVarintBytes> buffer;
-  std::byte* end = store_varint(message.term, buffer.data());
+  std::array<std::byte, 5 * kMaxVarintBytes> buffer;
+  const Tick unsaved_count =
+      message.term == 0 ? 0 : message.tick - std::min(message.saved_tick, message.tick);
+  std::byte* end = store_varint(
+      message.term << kUnsavedBitCount | std::min(unsaved_count, kMaxShortUnsavedCount),
+      buffer.data());
   if (message.term != 0) {
     end = store_varint(message.tick, end);
+    if (unsaved_count >= kMaxShortUnsavedCount) {
+      end = store_varint(unsaved_count, end);
+    }
     std::memcpy(end, &message.applied_input, sizeof message.applied_input);
     end += sizeof message.applied_input;
     *end++ = static_cast<std::byte>(message.input_lead_ms);
@@ -69,9 +81,14 @@ void write_server_message(const ServerMessage& message, Bytes& output) {
 ServerMessage read_server_message(ByteReader& reader) {
   const auto [has_link_status, has_replicas, has_path_challenge, has_disconnect, has_events,
               has_input_batch, is_chained, has_send_delay] = read_flags<8>(reader);
-  ServerMessage message{.term = read_counter(reader), .is_chained = is_chained};
+  const std::uint64_t prefix = reader.read_varint();
+  ServerMessage message{.term = prefix >> kUnsavedBitCount, .is_chained = is_chained};
   if (message.term != 0) {
     message.tick = read_counter(reader);
+    const Tick unsaved_count = prefix & kMaxShortUnsavedCount;
+    message.saved_tick =
+        message.tick -
+        (unsaved_count < kMaxShortUnsavedCount ? unsaved_count : read_counter(reader));
     message.applied_input = reader.read_fixed<std::uint16_t>();
     message.input_lead_ms = reader.read_fixed<std::int8_t>();
     message.baseline_age = reader.read_varint();
@@ -97,7 +114,8 @@ ServerMessage read_server_message(ByteReader& reader) {
   if (has_events) {
     message.event_block = reader.read_sized_bytes();
   }
-  if (message.baseline_age > message.tick || message.disconnect_reason > kLastDisconnectReason ||
+  if (message.term >= kMaxWireCounter || message.baseline_age > message.tick ||
+      message.saved_tick > message.tick || message.disconnect_reason > kLastDisconnectReason ||
       message.inputs_per_datagram == 0 || message.inputs_per_datagram > kMaxInputsPerDatagram ||
       (message.replicas && message.replicas->size() > kMaxReplicaCount)) {
     reader.fail();

@@ -21,8 +21,9 @@ struct LinkStatus {
 inline constexpr int kMaxInputsPerDatagram = 8;
 
 struct ServerMessage {
-  Term term = 0;  // 0 from a standby, and in a path challenge. The next four are then absent.
-  Tick tick = 0;  // Of the snapshot, and otherwise the newest released tick.
+  Term term = 0;        // 0 from a standby, and in a path challenge. The next five are then absent.
+  Tick tick = 0;        // Of the snapshot, and otherwise the newest released tick.
+  Tick saved_tick = 0;  // A value above `tick` is sent as `tick`.
   // The low bits of the last input or command that `tick` includes.
   std::uint16_t applied_input = 0;
   // How much earlier than necessary the client's inputs arrive.

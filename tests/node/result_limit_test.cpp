@@ -1,6 +1,5 @@
 // What becomes of a result after several faults at once, at the limits of the failure model.
 #include "node/result_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -60,9 +59,7 @@ TEST_F(ResultLimitTest, AcknowledgedCommandOutlivesAPowerLossOfTheCluster) {
   EXPECT_GE(result.last_tick, tick);
 }
 
-using PowerLossKnownIssueTest = ResultLimitTest;
-
-TEST_F(PowerLossKnownIssueTest, AcknowledgedInputOutlivesAPowerLossOfTheCluster) {
+TEST_F(ResultLimitTest, AcknowledgedInputOutlivesAPowerLossOfTheCluster) {
   play_match();
   SimulatedClient& player = join_match({"m", "player"});
   player.set_input_source([] { return Input(); });
@@ -75,7 +72,40 @@ TEST_F(PowerLossKnownIssueTest, AcknowledgedInputOutlivesAPowerLossOfTheCluster)
   restart_cluster_after_power_loss();
   cluster->run_for(30s);
   const MatchResult result = expect_complete_archive();
-  expect_known_failure([&] { EXPECT_GT(result.last_tick, tick_before_input); });
+  EXPECT_GT(result.last_tick, tick_before_input);
+}
+
+TEST_F(ResultLimitTest, InputsOfAMatchWithoutEventsAreAcknowledgedSoonButOnlyFromTwoDisks) {
+  start_cluster({.cluster = {.node_count = 3}});
+  MatchSpec spec = make_test_spec("m");
+  spec.parameters["event_interval_ticks"] = 0.0;
+  match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+  SimulatedClient& player = join_match({"m", "player"});
+  InputSequence input_count = 0;
+  player.set_input_source([&] {
+    ++input_count;
+    return Input();
+  });
+  const Client& client = player.get_client();
+  EXPECT_FALSE(cluster->run_until(
+      [&] { return input_count > client.get_acknowledged_sequence() + 12; }, 3s));
+
+  for (const ReplicaEndpoint& standby : match.standbys) {
+    get_node(standby).set_conditions({.fsync_delay = 3s});
+  }
+  cluster->run_for(200ms);
+  const InputSequence sequence = client.get_acknowledged_sequence();
+  const Tick view_tick = client.get_view().get_tick();
+  cluster->run_for(2500ms);  // More inputs than a client resends.
+  EXPECT_EQ(client.get_acknowledged_sequence(), sequence);
+  EXPECT_GE(client.get_view().get_tick(), view_tick + 145);
+  EXPECT_GE(input_count, sequence + 145);
+
+  for (const ReplicaEndpoint& standby : match.standbys) {
+    get_node(standby).set_conditions({});
+  }
+  cluster->run_for(1s);
+  EXPECT_LE(input_count, client.get_acknowledged_sequence() + 12);
 }
 
 TEST_F(ResultLimitTest, MatchOutlivesTheLossOfTheStore) {

@@ -72,6 +72,9 @@ void ActiveStage::poll() {
     sessions.set_replicas(get_members(replica_.get_config()));
   }
   sessions.record_saved_tick(replica_.get_saved_tick());
+  if (sessions.has_had_sessions()) {
+    context_.worker.commit_pacer.request_periodic_commit();  // Input acknowledgements wait for it.
+  }
   if (ReplicaEvents& events = runner_.get_events(); events.is_move_due()) {
     events.move_to_spool(replica_.get_saved_tick(), sessions.find_acknowledged_end());
   }

@@ -20,6 +20,9 @@ class CommitPacer {
     backlog_bytes_ += byte_count;
     is_requested_ |= is_urgent || backlog_bytes_ >= kMaxBacklogBytes;
   }
+  // Requests a commit of the records so far, kPeriodicSpacing after the last commit. A worker that
+  // commits more often for urgent records therefore needs no further one.
+  void request_periodic_commit() { is_periodic_requested_ = backlog_bytes_ > 0; }
 
   // Returns true if the requested commit is to start now.
   bool poll_commit(TimePoint now) {
@@ -27,24 +30,31 @@ class CommitPacer {
       return false;
     }
     backlog_bytes_ = 0;
-    is_requested_ = false;
+    is_requested_ = is_periodic_requested_ = false;
+    commit_time_ = now;
     theoretical_arrival_time_ = std::max(theoretical_arrival_time_, now - kMaxCredit) + spacing_;
     return true;
   }
   [[nodiscard]] TimePoint get_next_deadline() const {
-    return is_requested_ ? theoretical_arrival_time_ : kNever;
+    if (is_requested_) {
+      return theoretical_arrival_time_;
+    }
+    return is_periodic_requested_ ? commit_time_ + kPeriodicSpacing : kNever;
   }
 
  private:
   static constexpr Duration kSpacing = 4ms;
   static constexpr Duration kHighLoadSpacing = 12ms;
+  static constexpr Duration kPeriodicSpacing = 50ms;
   static constexpr Duration kMaxCredit = 12ms;
   static constexpr std::size_t kMaxBacklogBytes = std::size_t{256} << 10;
 
   Duration spacing_ = kSpacing;
   TimePoint theoretical_arrival_time_;
+  TimePoint commit_time_;
   std::size_t backlog_bytes_ = 0;  // Since the last commit that this worker started.
   bool is_requested_ = false;
+  bool is_periodic_requested_ = false;
 };
 
 }  // namespace tickwire

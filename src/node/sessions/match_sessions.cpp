@@ -112,7 +112,6 @@ class MatchSessions::Implementation {
   std::optional<UpdateQueue> updates;  // On a primary.
   SnapshotCredit snapshot_credit;
   SaveHistory save_history{context.count_ticks(kMaxEventBacklogAge)};
-  Tick saved_tick = 0;
   Tick next_save_record_tick = 0;  // On a standby.
   Bytes hints;                     // A standby reads them only when it is promoted.
   DisconnectReason closing_reason = DisconnectReason::kNone;
@@ -194,8 +193,8 @@ void MatchSessions::release(Tick replicated_tick, Tick saved_tick, TimePoint now
   context.replicated_tick = std::max(context.replicated_tick, replicated_tick);
   const EventSequence previous_end = context.saved_event_end;
   saved_tick = std::min(saved_tick, context.match.get_tick());
-  if (saved_tick > self.saved_tick) {
-    self.saved_tick = saved_tick;
+  if (saved_tick > context.saved_tick) {
+    context.saved_tick = saved_tick;
     context.saved_event_end = context.event_log.count_events_through(saved_tick) + 1;
   }
   if (context.is_primary() && context.match.is_over() &&
@@ -319,6 +318,10 @@ EventSequence MatchSessions::find_acknowledged_end() const {
 
 EventSequence MatchSessions::find_live_acknowledged_end(TimePoint now) const {
   return implementation_->table.find_acknowledged_end(now - kMaxKeepAliveSilence);
+}
+
+bool MatchSessions::has_had_sessions() const {
+  return !implementation_->table.get_sessions().empty();
 }
 
 std::size_t MatchSessions::get_session_count() const {

@@ -102,6 +102,7 @@ class MatchSessions {
   [[nodiscard]] bool reaches_most_clients(TimePoint now) const;
   // Primary: has no value for a seat without a session.
   [[nodiscard]] std::optional<PlayerLink> describe_link(PlayerIndex player, TimePoint now) const;
+  [[nodiscard]] bool has_had_sessions() const;
   [[nodiscard]] std::size_t get_session_count() const;
   [[nodiscard]] std::size_t count_spectator_sessions() const;
   // Returns a sequence number before which every client has acknowledged the events of its

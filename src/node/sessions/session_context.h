@@ -60,6 +60,7 @@ struct SessionContext {
   ReplicaList replicas;
   std::uint16_t replica_list_hash = 0;
   Tick replicated_tick = 0;
+  Tick saved_tick = 0;
   TimePoint event_repeat_time = kNever;  // Primary: when Session::repeat_recent_events is due.
   // No session that is stalled or probing has received anything after this.
   TimePoint last_probe_time = TimePoint::min();

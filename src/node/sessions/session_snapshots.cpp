@@ -71,6 +71,7 @@ ServerMessage Session::make_message() const {
   const auto lead_ms = std::clamp<std::int64_t>(lead / 1ms, -127, 127);
   return {.term = context_.term,
           .tick = released_position_->tick,
+          .saved_tick = context_.saved_tick,
           .applied_input = static_cast<std::uint16_t>(released_position_->applied_input),
           .input_lead_ms = static_cast<std::int8_t>(lead_ms),
           .inputs_per_datagram = static_cast<std::uint8_t>(context_.get_inputs_per_datagram())};

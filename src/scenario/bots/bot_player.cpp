@@ -288,7 +288,7 @@ void BotPlayer::handle_view(const World& view, const ViewChanges& /*changes*/) {
   history_.record_view(view, client_->get_session().player, hashes_views_);
 }
 
-void BotPlayer::handle_input_acknowledgement(InputSequence sequence) {
+void BotPlayer::handle_input_replication(InputSequence sequence) {
   meter_.record_acknowledgement(now_);
   history_.acknowledged_sequence = std::max(history_.acknowledged_sequence, sequence);
 }
@@ -490,7 +490,7 @@ void BotPlayer::send_notice(PlayerNotice::Kind kind, const TimeInterval& interva
 
 bool BotPlayer::has_unacknowledged_input() const {
   return !history_.inputs.empty() &&
-         history_.inputs.back().sequence > client_->get_acknowledged_sequence();
+         history_.inputs.back().sequence > history_.acknowledged_sequence;
 }
 
 std::optional<TimePoint> BotPlayer::get_last_play_time() const {

@@ -55,7 +55,7 @@ class BotPlayer final : private ClientListener {
 
   void handle_primary_change(Term term) override;
   void handle_view(const World& view, const ViewChanges& changes) override;
-  void handle_input_acknowledgement(InputSequence sequence) override;
+  void handle_input_replication(InputSequence sequence) override;
 
   std::vector<Path> create_paths(TimePoint now);
   Status connect(const std::string& token);

@@ -43,7 +43,7 @@ struct ClientHistory {
   std::vector<InputRecord> inputs;  // Inputs and commands that the client accepted, in order.
   std::vector<EventRecord> events;  // In the order of delivery.
   std::vector<ViewRecord> views;    // In the order of application.
-  InputSequence acknowledged_sequence = 0;  // The highest that the server acknowledged.
+  InputSequence acknowledged_sequence = 0;  // The highest that the server has replicated.
   // Set these at the end of the run, if the client stayed connected through the drain.
   // Every input of the client must then be acknowledged and applied.
   bool expects_all_inputs = false;
