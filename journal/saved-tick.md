@@ -41,10 +41,7 @@ the loss of every node that saw the later ticks. An independent, model-run revie
 Two ways to tell the runs apart were considered later. The store's `live_time` exposes a backup that is older than a report interval, but not a newer one, for
 which a cleared flag would be false. A file's inode and birth time expose a restore of files, but not one of a block device.
 
-**A drain's status 3 after a power loss.** The result counts the longest log as saved, and a backend may have read it. If that log's last events are on no other
-disk, a restore of the store needs this one, so status 0 would be false. The result cannot leave those events out, because it cannot tell that no primary released
-them. Only a copy to another node would free the disk, which is the replicated archive that the store replaced. The status is 0 once the backend has
-acknowledged, and for every other replica (`DrainAfterAPowerLossFailsOnlyWithEventsThatNoOtherDiskHas`).
+**A drain's status 3 after a power loss** was listed here as unavoidable, and [is fixed](bugs/drain-after-power-loss.md).
 
 ## The checker
 

@@ -352,3 +352,5 @@
 - [A slow machine got standbys because it was empty](empty-slow-machine-gets-standbys.md)
 - [A nearly full worker refused the standby that a takeover waited for](stalled-match-refused-a-standby.md)
 - [A power loss of the cluster lost acknowledged inputs](acknowledged-input-lost-in-power-loss.md)
+- [A restore offered an acknowledged result again if its holders had restarted](acknowledgement-lost-in-restart.md)
+- [After a power loss, a drain failed until the backend had acknowledged](drain-after-power-loss.md)

@@ -10,7 +10,7 @@
 
 **Cost.** One round trip between nodes for each acknowledgement, or 200 ms if no holder answers.
 
-**What remains.** The result is offered again until a holder has reconciled, and for good if all were unreachable or have restarted. An fsync on the holders would cover the
-restart. Nothing covers holders that were down, short of refusing the acknowledgement: the restored store and their disks are those of a run without it.
+**What remains.** The result is offered again until a holder has reconciled, and for good if all were unreachable or have restarted. An fsync on the holders [now covers the
+restart](acknowledgement-lost-in-restart.md). Nothing covers holders that were down, short of refusing the acknowledgement: the restored store and their disks are those of a run without it.
 
 **Test.** `AcknowledgementSurvivesARestoreRightAfterItsResponse`.

@@ -7,4 +7,4 @@ returned witness exited with 3, and the match could not be acknowledged, because
 
 **Fix.** A vote is not needed if the store has pruned, has no row and is not recovering, no voter is live, and one has no entry.
 
-**Test.** `OutcomeRecoveryTest.WitnessThatReturnsAfterThePruneOfItsMatchCanBeDrained`.
+**Test.** `PrunedWitnessTest.WitnessThatReturnsAfterThePruneOfItsMatchCanBeDrained`.

@@ -1,4 +1,5 @@
-// A store that loses an acknowledgement offers the whole result again, within the outbox retention.
+// A store that loses an acknowledgement gets it back from a holder, or else offers the whole result
+// again, within the outbox retention.
 #include "node/result_fixture.h"
 
 namespace tickwire::test {
@@ -42,6 +43,10 @@ class LostAcknowledgementTest : public ResultTest {
     EXPECT_FALSE(result.may_lack_events);
     acknowledge_result();
     cluster->run_for(10s);
+    expect_acknowledged_result();
+  }
+
+  void expect_acknowledged_result() {
     EXPECT_THAT(get_error(GetResultRequest{"m"}, find_uninvolved_node(match)),
                 is_error(StatusCode::kNotFound, "acknowledged"));
   }
@@ -54,7 +59,30 @@ TEST_F(LostAcknowledgementTest, ResultThatWasAcknowledgedAfterTheBackupGetsAFina
   get_store_data().restore_backup(backup);
   restart_cluster_after_power_loss();
   cluster->run_for(1s);
-  expect_repeated_result();
+  expect_acknowledged_result();
+}
+
+TEST_F(LostAcknowledgementTest, AcknowledgementSurvivesARestoreAndAPowerLossRightAfterItsResponse) {
+  end_match();
+  const Bytes backup = create_backup();
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, find_uninvolved_node(match));
+  get_store_data().restore_backup(backup);
+  restart_cluster_after_power_loss();
+  cluster->run_for(5s);
+  expect_acknowledged_result();
+}
+
+TEST_F(LostAcknowledgementTest, HolderThatMissedTheAcknowledgementKeepsItAfterItsNextReport) {
+  end_match();
+  SimulatedNode& holder = acknowledge_without_one_holder();
+  holder.restart();
+  cluster->run_for(5s);
+  get_node(match.primary).wipe_disk();
+  get_node(match.standbys.at(1)).wipe_disk();
+  get_store_data().clear();
+  restart_cluster_after_power_loss();
+  cluster->run_for(10s);
+  expect_acknowledged_result();
 }
 
 TEST_F(LostAcknowledgementTest, ResultInTheBackupIsOfferedAgainWhileItsHoldersAreDown) {

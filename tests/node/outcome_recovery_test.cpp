@@ -100,21 +100,45 @@ TEST_F(OutcomeRecoveryTest, DrainWaitsForTheOutcomeOrTheAcknowledgementOfAnUnres
   }
 }
 
-TEST_F(OutcomeRecoveryTest, WitnessThatReturnsAfterThePruneOfItsMatchCanBeDrained) {
-  start_match({.cluster = {.node_count = 5}, .outbox_retention = 5s});
-  SimulatedNode& witness = get_node(voters.back());
-  const int node_index = get_node_index(voters.front());
-  witness.kill();
-  call<AppliedTick>(EndMatchRequest{"m"}, node_index);
-  cluster->run_for(2s);
-  call<MatchResult>(GetResultRequest{"m"}, node_index);
-  call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
-  cluster->run_for(1min);
-  ASSERT_EQ(get_store_data().execute(StorePrune{10s})->match_count, 1U);
-  witness.restart();
-  cluster->run_for(2s);
+class PrunedWitnessTest : public OutcomeRecoveryTest {
+ protected:
+  SimulatedNode& restart_witness_after_prune() {
+    start_match({.cluster = {.node_count = 5}, .outbox_retention = 5s});
+    SimulatedNode& witness = get_node(voters.back());
+    const int node_index = get_node_index(voters.front());
+    witness.kill();
+    call<AppliedTick>(EndMatchRequest{"m"}, node_index);
+    cluster->run_for(2s);
+    call<MatchResult>(GetResultRequest{"m"}, node_index);
+    call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
+    cluster->run_for(1min);
+    EXPECT_EQ(get_store_data().execute(StorePrune{10s})->match_count, 1U);
+    witness.restart();
+    cluster->run_for(2s);
+    return witness;
+  }
+};
+
+TEST_F(PrunedWitnessTest, WitnessThatReturnsAfterThePruneOfItsMatchCanBeDrained) {
+  SimulatedNode& witness = restart_witness_after_prune();
   witness.start_drain();
   EXPECT_TRUE(cluster->run_until([&] { return !witness.is_running(); }, 20s));
+}
+
+TEST_F(PrunedWitnessTest, WitnessForgetsAPrunedMatchOnceThePruneWatermarkPassesItsReturn) {
+  SimulatedNode& witness = restart_witness_after_prune();
+  cluster->run_for(1min);
+  ASSERT_TRUE(get_store_data().execute(StorePrune{10s}).is_ok());
+  cluster->run_for(20s);
+  int report_count = 0;
+  cluster->get_store().set_interceptor([&](int /*node_index*/, const StoreRequest& request) {
+    report_count += std::holds_alternative<StoreReportMatches>(request) ? 1 : 0;
+    return StoreRequestFault{};
+  });
+  cluster->run_for(1min);
+  cluster->get_store().set_interceptor({});
+  EXPECT_TRUE(witness.is_running());
+  EXPECT_EQ(report_count, 0);
 }
 
 TEST_F(OutcomeRecoveryTest, NoNodeAnswersUnresolvedAfterAnOutcomeThatTheStoreLacks) {

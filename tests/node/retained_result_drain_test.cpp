@@ -46,13 +46,18 @@ TEST_F(UploadTest, HolderOfAnIncompleteResultReliesOnACopyWithTheSameEvents) {
   EXPECT_THAT(drain_node(get_node(match.standbys.at(0)), 3s), is_success());
 }
 
-// The result counts the longest log as saved, so a restore of the store would need that disk.
-TEST_F(UploadTest, DrainAfterAPowerLossFailsOnlyWithEventsThatNoOtherDiskHas) {
-  for (const bool is_primary_drained : {false, true}) {
+// The result counts the longest log as saved, and only the primary's disk has its last events.
+class LongestLogDrainTest : public UploadTest {
+ protected:
+  LongestLogDrainTest() {
     start_cluster({.cluster = {.node_count = 3}});
     MatchSpec spec = make_test_spec("m");
     spec.parameters["event_interval_ticks"] = 1.0;
+    spec.allows_fault_injection = true;
     match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    for (int index = 0; index < 10; ++index) {  // The file then has several parts.
+      call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(1000)});
+    }
     cluster->run_for(1s);
     for (const ReplicaEndpoint& standby : match.standbys) {
       get_node(standby).set_conditions({.fsync_delay = 200ms});
@@ -60,13 +65,33 @@ TEST_F(UploadTest, DrainAfterAPowerLossFailsOnlyWithEventsThatNoOtherDiskHas) {
     cluster->run_for(500ms);
     restart_cluster_after_power_loss();
     cluster->run_for(10s);
-    if (is_primary_drained) {
-      EXPECT_THAT(drain_node(get_node(match.primary), kDrainTimeout + 1s), requires_disk());
-    } else {
-      EXPECT_THAT(drain_node(get_node(match.standbys.at(0)), 3s), is_success());
-      EXPECT_THAT(drain_node(get_node(match.primary), 5s, /*read_results=*/[] {}), is_success());
-    }
   }
+};
+
+TEST_F(LongestLogDrainTest, ResultOutlivesTheDrainedDiskAndTheStore) {
+  const auto before = call<MatchResult>(GetResultRequest{"m"});
+  ASSERT_THAT(drain_node(get_node(match.primary), 5s), is_success());
+  get_node(match.primary).wipe_disk();
+  get_store_data().clear();
+  restart_cluster_after_power_loss();
+  cluster->run_for(20s);
+  const auto after = call<MatchResult>(GetResultRequest{"m"});
+  EXPECT_EQ(after.last_tick, before.last_tick);
+  EXPECT_EQ(after.saved_tick, before.saved_tick);
+  EXPECT_EQ(after.missing_event_count, 0U);
+}
+
+TEST_F(LongestLogDrainTest, DrainFailsIfNoOtherHolderCanTakeTheCopy) {
+  EXPECT_THAT(drain_node(get_node(match.standbys.at(0)), 3s), is_success());
+  get_node(match.standbys.at(1)).set_conditions({.is_disk_full = true});
+  EXPECT_THAT(drain_node(get_node(match.primary), kDrainTimeout + 1s), requires_disk());
+}
+
+TEST_F(LongestLogDrainTest, AcknowledgementFinishesTheDrainOfTheLastHolder) {
+  for (const ReplicaEndpoint& standby : match.standbys) {
+    EXPECT_THAT(drain_node(get_node(standby), 3s), is_success());
+  }
+  EXPECT_THAT(drain_node(get_node(match.primary), 5s, /*read_results=*/[] {}), is_success());
 }
 
 TEST_F(UploadTest, SlowVerificationsFinishADrain) {

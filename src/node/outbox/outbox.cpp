@@ -49,11 +49,19 @@ Outbox::Outbox(ServiceContext& context, VoterRegistry& registry)
   context_.rpc.serve<RecordAcknowledgementRequest>(
       [this](const auto& request, const auto& respond) {
         const auto entry = entries_.find(request.incarnation);
-        if (entry != entries_.end()) {
-          entry->second.is_acknowledged = true;
+        if (entry == entries_.end()) {
+          respond(false);
+        } else {
+          record_acknowledgement(entry->second, [respond] { respond(true); });
         }
-        respond(entry != entries_.end());
       });
+  context_.rpc.serve<ReadOutboxFileRequest>([this](const auto& request, const auto& respond) {
+    context_.archive.submit(
+        [request](ArchiveStore& store) {
+          return read_outbox_file_part(store.get_files(), request);
+        },
+        respond);
+  });
   context_.rpc.serve<ListUnreportedMatchesRequest>(
       [this](const auto& request, const auto& respond) {
         respond(list_unreported_matches(request.after_incarnation));
@@ -126,6 +134,19 @@ void Outbox::add_listing(const OutboxListing& listing) {
   }
   for (const OutboxFile& file : listing.files) {
     schedule_report(add_file(file), 0s);
+  }
+  for (const Incarnation incarnation : listing.acknowledged_incarnations) {
+    // If a power loss has interrupted the deletion, this file may be the only one left.
+    if (const auto entry = entries_.find(incarnation); entry == entries_.end()) {
+      context_.archive.submit(
+          [=](ArchiveStore& store) {
+            return remove_outbox_files(store.get_files(), incarnation, {});
+          },
+          [](const Status& /*status*/) {});
+    } else {
+      entry->second.is_acknowledged = true;
+      entry->second.needs_acknowledgement_file = false;
+    }
   }
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "node/outbox/copy_fetcher.h"
 #include "node/outbox/copy_verifier.h"
 #include "node/outbox/event_type_publisher.h"
 #include "node/outbox/outbox_disk.h"
@@ -60,6 +61,7 @@ class Outbox {
     std::size_t skip_count = 0;  // Of its last reports in a row. See MatchReceipt::is_skipped.
     bool needs_content = false;  // The next report must describe the files.
     bool has_outcome_file = false;
+    bool needs_acknowledgement_file = true;  // If `is_acknowledged`.
     bool is_reported = false;
     // These two are from the last receipt.
     bool has_row = false;
@@ -123,6 +125,8 @@ class Outbox {
   void mark_confirmed(Entry& entry);
   void mark_newest(const Entry& entry);
 
+  // Calls `callback` once the acknowledgement file is durable, or cannot be written.
+  void record_acknowledgement(Entry& entry, std::function<void()> callback);
   void record_row_state(Entry& entry, const MatchReceipt& receipt);
   [[nodiscard]] std::vector<PublishedRecord> list_unreported_matches(
       Incarnation after_incarnation) const;
@@ -135,6 +139,7 @@ class Outbox {
   void track_acknowledgement(Entry& entry, const MatchReceipt& receipt);
   void verify_retained_result(const VerifyRetainedResultRequest& request,
                               const Callback<bool>& respond);
+  void fetch_missing_files(const VerifyRetainedResultRequest& request);
 
   [[nodiscard]] MatchReport make_report(const Entry& entry) const;
   [[nodiscard]] bool is_live(const Entry& entry) const;
@@ -151,6 +156,8 @@ class Outbox {
   EventTypePublisher event_types_{context_};
   UnacknowledgedResults unacknowledged_{context_};
   CopyVerifier verifier_{context_};
+  CopyFetcher fetcher_{context_,
+                       [this](const OutboxFile& file) { schedule_report(add_file(file), 0s); }};
   std::map<Incarnation, Entry> entries_;
   std::set<std::pair<TimePoint, Incarnation>> schedule_;
   std::set<Incarnation> pending_;

@@ -53,11 +53,14 @@ struct OutcomeFile {
 struct OutboxListing {
   std::vector<OutboxFile> files;
   std::vector<OutcomeFile> outcomes;  // The readable ones, oldest confirmation first.
+  std::vector<Incarnation> acknowledged_incarnations;
 };
 
 Result<OutboxListing> list_outbox(const FileSystem& files);
 Status write_outcome_file(ArchiveStore& store, const OutcomeFile& outcome);
-// Removes `outbox_files`, and then the outcome file of their `incarnation`.
+// Records durably that the backend has acknowledged the whole result of `incarnation`.
+Status write_acknowledgement_file(FileSystem& files, Incarnation incarnation);
+// Removes `outbox_files`, and then the outcome and acknowledgement files of their `incarnation`.
 Status remove_outbox_files(FileSystem& files, Incarnation incarnation,
                            std::span<const OutboxFile> outbox_files);
 

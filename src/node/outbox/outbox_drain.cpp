@@ -37,7 +37,7 @@ void Outbox::track_acknowledgement(Entry& entry, const MatchReceipt& receipt) {
   if (!is_draining_ || context_.options.is_standalone || !receipt.has_final_record ||
       receipt.is_acknowledged || entry.files.empty() || context_.get_now() >= entry.deletion_time) {
     unacknowledged_.remove_result(entry.get_incarnation());
-  } else if (unacknowledged_.add_result(entry.record.config, list_copies(entry.content))) {
+  } else if (unacknowledged_.add_result(entry.record.config, entry.content)) {
     const auto batch_count = static_cast<int>(unacknowledged_.get_count() / kMaxReportsPerRequest);
     schedule_report(entry, kAcknowledgementPollInterval * (1 + batch_count));
   }
@@ -52,13 +52,28 @@ void Outbox::verify_retained_result(const VerifyRetainedResultRequest& request,
     return;
   }
   verifier_.read_copies(
-      entry->second.files,
-      [request, respond, record = entry->second.record.config](std::vector<ResultCopy> copies) {
+      entry->second.files, [this, request, respond,
+                            record = entry->second.record.config](std::vector<ResultCopy> copies) {
         const MergedCopies own = merge_copies(record, copies);
         copies.insert(copies.end(), request.copies.begin(), request.copies.end());
-        respond(!own.result.may_lack_events || (own.result.has_copy && !request.copies.empty() &&
-                                                own.has_content_of(merge_copies(record, copies))));
+        const bool is_retained =
+            !own.result.may_lack_events || (own.result.has_copy && !request.copies.empty() &&
+                                            own.has_content_of(merge_copies(record, copies)));
+        if (!is_retained) {
+          fetch_missing_files(request);
+        }
+        respond(is_retained);
       });
+}
+
+void Outbox::fetch_missing_files(const VerifyRetainedResultRequest& request) {
+  const auto entry = entries_.find(request.incarnation);
+  for (const std::string& name : request.file_names) {
+    const std::optional<OutboxFile> file = parse_outbox_name(name);
+    if (file && entry != entries_.end() && std::ranges::count(entry->second.files, *file) == 0) {
+      fetcher_.fetch_file(request.holder, *file);
+    }
+  }
 }
 
 }  // namespace tickwire

@@ -38,18 +38,33 @@ struct ReadArchivedHistoryRequest {
 };
 
 // To a control plane. The response is true if its node is not stopping, and retains the whole
-// result, or all that the caller's `copies` of an incomplete one contribute.
+// result, or all that the caller's `copies` of an incomplete one contribute. If only the copies are
+// missing, the node fetches `file_names` from `holder`, so that a later call succeeds.
 struct VerifyRetainedResultRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kVerifyRetainedResult;
   using Response = bool;
 
   Incarnation incarnation = 0;
   std::vector<ResultCopy> copies;
-  TICKWIRE_FIELDS(incarnation, copies)
+  WorkerEndpoint holder;
+  std::vector<std::string> file_names;
+  TICKWIRE_FIELDS(incarnation, copies, holder, file_names)
+};
+
+// To the holder of a VerifyRetainedResultRequest. The response has the file's next bytes, or no
+// value if it cannot be read.
+struct ReadOutboxFileRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kReadOutboxFile;
+  using Response = std::optional<Bytes>;
+
+  std::string file_name;
+  std::uint64_t offset = 0;
+  TICKWIRE_FIELDS(file_name, offset)
 };
 
 // To a control plane, once the store has confirmed the acknowledgement of a complete result. The
 // response is true if the node retains the match, and so repeats that after a restore of the store.
+// It follows the fsync of the node's acknowledgement file.
 struct RecordAcknowledgementRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kRecordAcknowledgement;
   using Response = bool;

@@ -73,9 +73,29 @@ void Outbox::end_automatic_recovery(const Result<StoreState>& state) {
   }
 }
 
+void Outbox::record_acknowledgement(Entry& entry, std::function<void()> callback) {
+  entry.is_acknowledged = true;
+  const bool writes_file = (!entry.files.empty() || entry.has_outcome_file) &&
+                           std::exchange(entry.needs_acknowledgement_file, false);
+  const Incarnation incarnation = entry.get_incarnation();
+  // A task that writes nothing still follows an earlier one that does.
+  context_.archive.submit(
+      [=](ArchiveStore& store) {
+        return writes_file ? write_acknowledgement_file(store.get_files(), incarnation) : Status();
+      },
+      [this, incarnation, callback = std::move(callback)](const Status& status) {
+        if (const auto known = entries_.find(incarnation); known != entries_.end()) {
+          known->second.needs_acknowledgement_file |= !status.is_ok();
+        }
+        callback();
+      });
+}
+
 void Outbox::record_row_state(Entry& entry, const MatchReceipt& receipt) {
   entry.has_row = receipt.has_row;
-  entry.is_acknowledged |= receipt.is_acknowledged && receipt.is_complete;
+  if (receipt.is_acknowledged && receipt.is_complete && entry.needs_acknowledgement_file) {
+    record_acknowledgement(entry, [] {});
+  }
   if (std::exchange(entry.owns_id, receipt.owns_id) != receipt.owns_id) {
     context_.messages.handle_message(IdOwnership{entry.get_incarnation(), receipt.owns_id});
   }

@@ -72,6 +72,7 @@ void Outbox::retain_files(Entry& entry, bool may_delete) {
 }
 
 void Outbox::delete_files(Entry& entry) {
+  entry.needs_acknowledgement_file = false;  // It would outlive the entry.
   context_.archive.submit(
       [files = entry.files, incarnation = entry.get_incarnation()](ArchiveStore& store) {
         return remove_outbox_files(store.get_files(), incarnation, files);
@@ -90,6 +91,7 @@ void Outbox::delete_files(Entry& entry) {
           entries_.erase(entry.get_incarnation());
         } else {
           entry.deletion_time = kNever;
+          entry.needs_acknowledgement_file = true;
           finish_step(entry, 0s);
         }
       });

@@ -1,6 +1,6 @@
 #include "node/outbox/unacknowledged_results.h"
 
-#include "node/outbox/outbox_messages.h"
+#include "node/outbox/copy_verifier.h"
 #include "node/services/node_list.h"
 #include "node/services/scatter_gather.h"
 
@@ -12,12 +12,18 @@ constexpr Duration kVerificationTimeout = 2s;  // The other node reads its whole
 
 }  // namespace
 
-bool UnacknowledgedResults::add_result(const MatchConfig& record, std::vector<ResultCopy> copies) {
+bool UnacknowledgedResults::add_result(const MatchConfig& record,
+                                       const std::optional<OutboxContent>& content) {
   if (retained_by_others_.contains(record.incarnation)) {
     return false;
   }
   ResultHolders& holders = results_[record.incarnation];
-  holders.own_copies = std::move(copies);
+  holders.request = {record.incarnation, list_copies(content), context_.options.endpoint, {}};
+  if (content && !content->has_damaged_file) {
+    for (const CopySource& source : content->sources) {
+      holders.request.file_names.push_back(source.file.get_name());
+    }
+  }
   holders.nodes = {record.primary.worker.node};
   for (const ReplicaEndpoint& standby : record.standbys) {
     holders.nodes.push_back(standby.worker.node);
@@ -66,9 +72,7 @@ void UnacknowledgedResults::start_verifications() {
     scatter_gather<Result<bool>>(
         targets,
         [&](const WorkerEndpoint& target, const auto& respond) {
-          context_.rpc.call(target,
-                            VerifyRetainedResultRequest{incarnation, result->second.own_copies},
-                            {kVerificationTimeout}, respond);
+          context_.rpc.call(target, result->second.request, {kVerificationTimeout}, respond);
         },
         [=, this, count = clear_count_](const GatheredReplies<Result<bool>>& replies) {
           if (count == clear_count_ && std::ranges::any_of(replies, [&](const auto& reply) {

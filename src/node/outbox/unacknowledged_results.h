@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "node/outbox/outbox_disk.h"
 #include "node/services/service_context.h"
 
 namespace tickwire {
@@ -16,9 +17,9 @@ class UnacknowledgedResults {
   explicit UnacknowledgedResults(ServiceContext& context) : context_(context) {}
 
   // Returns false if another node is known to retain the result of the final `record`. Otherwise
-  // counts it, and asks the nodes of its replicas in the background. `copies` are this node's, and
-  // are needed only for an incomplete result.
-  bool add_result(const MatchConfig& record, std::vector<ResultCopy> copies);
+  // counts it, and asks the nodes of its replicas in the background. `content` is this node's, and
+  // is needed only for an incomplete result.
+  bool add_result(const MatchConfig& record, const std::optional<OutboxContent>& content);
   void remove_result(Incarnation incarnation);
   void clear_results();
 
@@ -29,7 +30,7 @@ class UnacknowledgedResults {
  private:
   struct ResultHolders {
     std::vector<std::string> nodes;
-    std::vector<ResultCopy> own_copies;
+    VerifyRetainedResultRequest request;
     bool is_queued = false;  // Or its calls are in progress.
   };
 

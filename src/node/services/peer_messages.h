@@ -52,6 +52,7 @@ enum class RpcMethod : std::uint8_t {
   kVerifyRetainedResult = 112,
   kListUnreportedMatches = 113,
   kRecordAcknowledgement = 114,
+  kReadOutboxFile = 115,
   kServeRequest = 120,
   kListSegments = 140,
   kReadSegmentPart = 141,
