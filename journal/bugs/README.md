@@ -354,3 +354,5 @@
 - [A power loss of the cluster lost acknowledged inputs](acknowledged-input-lost-in-power-loss.md)
 - [A restore offered an acknowledged result again if its holders had restarted](acknowledgement-lost-in-restart.md)
 - [After a power loss, a drain failed until the backend had acknowledged](drain-after-power-loss.md)
+- [A drain took a running match's older events with it](drain-takes-older-events.md)
+- [An abort during a failover returned tick 0, and its result never became complete](abort-during-failover.md)

@@ -95,7 +95,7 @@ struct MatchOutcome {
   std::string end_reason;  // For people; no decision reads it. It need not be valid UTF-8.
   WallTime end_time;
   // A log that reaches this position has every saved event. Absent if the proposer did not know it,
-  // as after an abort by anyone but the primary.
+  // as after an abort by outcome recovery, or by a standby that has not sealed the other.
   std::optional<LogPosition> complete_position;
   bool is_abandoned = false;  // See ReplicaHost::is_abandoned.
 

@@ -67,11 +67,16 @@ void ReplicaState::propose_end_when_linked(const std::optional<AbortRequest>& ab
   }
 }
 
-void ReplicaState::propose_abort(const AbortRequest& request, TimePoint now) {
+void ReplicaState::propose_abort(const AbortRequest& request, TimePoint now,
+                                 std::optional<Tick> sealed_tick) {
   MatchOutcome outcome;
   outcome.phase = MatchPhase::kAborted;
   outcome.abort_cause = request.cause;
   outcome.end_reason = request.reason.substr(0, kMaxEndReasonBytes);
+  // The primary can have released only ticks that a listed standby has.
+  if (sealed_tick >= config.min_tick) {
+    outcome.complete_position = {config.term, *sealed_tick};
+  }
   propose_outcome(std::move(outcome), now);
 }
 
@@ -84,7 +89,7 @@ void ReplicaState::propose_outcome(MatchOutcome outcome, TimePoint now) {
   }
   MatchConfig proposal = config;
   static_cast<MatchOutcome&>(proposal) = std::move(outcome);
-  proposal.min_tick = has_ended ? log.get_last_tick() : config.min_tick;
+  proposal.min_tick = has_ended ? log.get_last_tick() : std::max(config.min_tick, replicated_tick);
   if (!has_ended && config.primary.id == get_id() && saved_tick >= inherited_tick) {
     write_final_saved_tick(saved_tick, proposal);
   }

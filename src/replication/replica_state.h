@@ -30,7 +30,9 @@ class ReplicaState {
   // Requires is_end_saved, and that no proposal is pending. Proposes `ended` once rule O2 allows
   // it. If that takes long, it follows an `abort_request` of the backend.
   void propose_end_when_linked(const std::optional<AbortRequest>& abort_request, TimePoint now);
-  void propose_abort(const AbortRequest& request, TimePoint now);
+  // A standby that has sealed all standbys passes the last tick of their longest log.
+  void propose_abort(const AbortRequest& request, TimePoint now,
+                     std::optional<Tick> sealed_tick = std::nullopt);
   // Adopts `first_config` as revision 1 once the host has registered it, or sets
   // `registration_status`. Only the first call has an effect.
   void register_match(const MatchConfig& first_config);

@@ -67,7 +67,8 @@ void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
     if (state_.is_end_saved()) {
       state_.propose_end_when_linked(abort_request_, now);
     } else {
-      state_.propose_abort(*abort, now);
+      state_.propose_abort(*abort, now,
+                           has_sealed_all() ? std::optional(get_longest_tick()) : std::nullopt);
     }
   } else if (has_sealed_all()) {
     // A stalled primary's worker may be the only one left for a learner: see

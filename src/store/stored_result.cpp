@@ -144,7 +144,9 @@ Tick find_saved_tick(const MatchConfig& record, std::span<const ResultCopy> copi
     if (const std::optional<Tick> final_saved_tick = read_final_saved_tick(record)) {
       return *final_saved_tick;
     }
-    saved_tick = best.position.tick;
+    // The primary's log can be longer than that of the standbys that have aborted the match.
+    saved_tick =
+        std::min(best.position.tick, record.complete_position.value_or(best.position).tick);
   }
   for (const ResultCopy& copy : copies) {
     if (!copy.is_lost) {

@@ -289,6 +289,22 @@ TEST_F(EventHistoryTest, FetchingStandbyLeadsAndGetsTheHistoryWhenEitherHolderRe
   }
 }
 
+TEST_F(EventHistoryTest, DrainOfAFormerReplicasNodeWaitsUntilTheMatchHasItsEvents) {
+  play_long_match(/*standby_count=*/1);
+  lose_original_replicas();
+  throttle_nodes();
+  SimulatedNode& holder = find_node(match.primary);
+  holder.restart();
+  holder.set_conditions({.egress_kbit_s = 5000});
+  cluster->run_for(200ms);
+  holder.start_drain();
+  ASSERT_TRUE(cluster->run_until([&] { return !holder.is_running(); }, 25s));
+  holder.wipe_disk();
+  throttle_nodes(0);
+  cluster->run_for(1s);
+  expect_complete_history();
+}
+
 using EventHistoryKnownIssueTest = EventHistoryTest;
 
 TEST_F(EventHistoryKnownIssueTest, OlderEventsAreReadableAfterThePrimaryFailsDuringTheFetch) {

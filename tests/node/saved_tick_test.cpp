@@ -95,6 +95,23 @@ TEST_F(SavedTickTest, UnresolvedMatchServesNoEventThatItReplacesAfterResuming) {
   EXPECT_FALSE(page.is_last_page);
 }
 
+TEST_F(SavedTickTest, AbortDuringAFailoverReturnsTheLastTickAndHasACompleteResult) {
+  int standby_abort_count = 0;
+  for (Duration delay = 0ms; delay <= 100ms; delay += 20ms) {
+    start_playing(3);
+    const int node_index = get_node_index(match.standbys[0]);
+    const Tick command_tick = call<AppliedTick>(SendCommandRequest{"m", "emit"}).tick;
+    get_node(match.primary).kill();
+    cluster->run_for(delay);
+    EXPECT_GE(call<AppliedTick>(AbortMatchRequest{"m"}, node_index).tick, command_tick);
+    cluster->run_for(3s);
+    standby_abort_count += read_record().primary.id == match.primary.id ? 1 : 0;
+    EXPECT_FALSE(call<MatchResult>(GetResultRequest{"m"}, node_index).may_lack_events);
+    EXPECT_GE(find_last_saved_event(node_index), player->get_events().back().sequence);
+  }
+  EXPECT_GT(standby_abort_count, 0);
+}
+
 class SavedTickOnFiveNodesTest : public SavedTickTest {
  protected:
   void SetUp() override { start_playing(5); }

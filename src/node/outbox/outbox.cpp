@@ -218,6 +218,7 @@ void Outbox::handle_written_files(const OutboxFilesWritten& message) {
 
 void Outbox::mark_changed(Entry& entry) {
   ++entry.version;
+  offered_histories_.erase(entry.get_incarnation());
   entry.report_interval = {};
   if (!entry.files.empty() || entry.record.is_final()) {
     pending_.insert(entry.get_incarnation());

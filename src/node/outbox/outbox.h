@@ -29,7 +29,8 @@ class Outbox {
   // True if this run cannot read data of earlier runs, which the store may therefore lack.
   [[nodiscard]] bool has_unreadable_data() const { return has_unreadable_data_; }
   [[nodiscard]] std::size_t get_file_count() const { return file_count_; }
-  // Counts the matches whose files, final record or event types the store may lack.
+  // Counts the matches whose files, final record or event types the store may lack. During a drain,
+  // adds those whose replicas may lack the events of these files.
   [[nodiscard]] std::size_t get_pending_count() const;
   // During a drain, counts the unacknowledged results that no other node is known to retain.
   [[nodiscard]] std::size_t get_unacknowledged_count() const { return unacknowledged_.get_count(); }
@@ -73,6 +74,10 @@ class Outbox {
     [[nodiscard]] Incarnation get_incarnation() const { return record.config.incarnation; }
     // The files are of an interrupted creation. A report would take the match id.
     [[nodiscard]] bool is_unstarted() const;
+    // The files may have events that the replicas of the running match lack.
+    [[nodiscard]] bool has_running_history() const {
+      return !files.empty() && !record.is_final() && record.revision != 0;
+    }
     [[nodiscard]] std::vector<ReplicaId> list_replicas_without_file(bool is_of_earlier_run) const;
   };
 
@@ -161,6 +166,8 @@ class Outbox {
   std::map<Incarnation, Entry> entries_;
   std::set<std::pair<TimePoint, Incarnation>> schedule_;
   std::set<Incarnation> pending_;
+  // During a drain: the confirmed running matches whose replicas may still need this node's files.
+  std::set<Incarnation> offered_histories_;
   std::map<std::size_t, std::map<Incarnation, std::size_t>> free_seat_counts_;  // By worker index.
   // The entries that the store has confirmed last. A rollback loses these first.
   std::deque<Incarnation> newest_;

@@ -19,6 +19,7 @@ void Outbox::start_drain() {
 
 void Outbox::cancel_drain() {
   is_draining_ = false;
+  offered_histories_.clear();
   unacknowledged_.clear_results();
 }
 
@@ -28,8 +29,9 @@ bool Outbox::is_drained() const {
 }
 
 std::size_t Outbox::get_pending_count() const {
-  return pending_.empty() && is_draining_ && !event_types_.is_published() ? file_count_
-                                                                          : pending_.size();
+  return pending_.empty() && is_draining_ && !event_types_.is_published()
+             ? file_count_
+             : pending_.size() + offered_histories_.size();
 }
 
 // No other node could take over from a standalone one, whose store is usually on the same disk.

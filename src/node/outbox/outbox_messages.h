@@ -11,11 +11,11 @@ namespace tickwire {
 // The limit of `byte_count` in a request for a match's older events.
 inline constexpr std::size_t kMaxHistoryBatchBytes = 32768;
 
-// To a match's primary. `holder` is a control plane whose outbox has a file of the match. The
-// response is true if the worker has the replica.
+// To a match's replica. `holder` is a control plane whose outbox has a file of the match. The
+// response is the end of the older events that the replica still lacks, or 0.
 struct OfferHistoryRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kOfferHistory;
-  using Response = bool;
+  using Response = EventSequence;
 
   ReplicaId replica_id = 0;
   WorkerEndpoint holder;

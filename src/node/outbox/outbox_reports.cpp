@@ -4,12 +4,15 @@
 #include "match/match_id.h"
 #include "node/outbox/outbox.h"
 #include "node/services/control.h"
+#include "node/services/scatter_gather.h"
 
 namespace tickwire {
 namespace {
 
 // After an error that concerns one match, such as a malformed row.
 constexpr Duration kRejectionRetryDelay = 10s;
+// While a drain waits for replicas to fetch older events.
+constexpr Duration kHistoryPollInterval = 500ms;
 // Bounds the rate of a node's repeated reports, however many files it retains.
 constexpr Duration kReportIntervalPerMatch = 100ms;
 // These retained matches are exempt from that bound.
@@ -153,6 +156,11 @@ void Outbox::handle_receipt(Entry& entry, const MatchReceipt& receipt) {
     return;
   }
   track_acknowledgement(entry, receipt);
+  if (!entry.needs_content || receipt.has_final_record || !entry.has_running_history()) {
+    offered_histories_.erase(entry.get_incarnation());
+  } else if (is_draining_ && pending_.contains(entry.get_incarnation())) {
+    offered_histories_.insert(entry.get_incarnation());
+  }
   mark_confirmed(entry);
   if (!entry.needs_content) {
     entry.content.reset();
@@ -206,14 +214,32 @@ void Outbox::adopt_stored_record(Entry& entry, Revision revision,
 }
 
 void Outbox::offer_history(const Entry& entry) {
-  if (entry.files.empty() || entry.record.is_final() || entry.record.revision == 0) {
+  if (!entry.has_running_history()) {
     return;
   }
+  const Incarnation incarnation = entry.get_incarnation();
+  const EventSequence first_event =
+      std::ranges::min(entry.files, {}, &OutboxFile::first_event).first_event;
   // Without the store the record may be old, and one of its standbys the current primary.
-  for (const ReplicaEndpoint& member : get_members(entry.record.config)) {
-    context_.rpc.call(member.worker, OfferHistoryRequest{member.id, context_.options.endpoint},
-                      {500ms}, [](const Result<bool>& /*has_replica*/) {});
-  }
+  scatter_gather<bool>(
+      get_members(entry.record.config),
+      [&](const ReplicaEndpoint& member, const auto& respond) {
+        context_.rpc.call(member.worker, OfferHistoryRequest{member.id, context_.options.endpoint},
+                          {500ms}, [=](const Result<EventSequence>& missing_end) {
+                            respond(missing_end.is_ok() && *missing_end > first_event);
+                          });
+      },
+      [this, incarnation, version = entry.version](const GatheredReplies<bool>& is_needed) {
+        const auto known = entries_.find(incarnation);
+        if (!offered_histories_.contains(incarnation) || known->second.version != version) {
+          return;
+        }
+        if (std::ranges::count(is_needed, std::optional(true)) == 0) {
+          offered_histories_.erase(incarnation);
+        } else {
+          schedule_report(known->second, kHistoryPollInterval);
+        }
+      });
 }
 
 void Outbox::finish_step(Entry& entry, Duration delay) {

@@ -383,12 +383,15 @@ void serve_primary_requests(WorkerContext& context, MatchTable& matches) {
         respond(read_final_log(match == nullptr ? nullptr : &match->get_replica(), request.offset));
       });
   context.rpc.serve<OfferHistoryRequest>(
-      [&matches](const OfferHistoryRequest& request, const Callback<bool>& respond) {
+      [&matches](const OfferHistoryRequest& request, const Callback<EventSequence>& respond) {
         HostedMatch* const match = matches.find_replica(request.replica_id);
-        if (match != nullptr) {
-          match->add_history_source(request.holder);
+        const ReplicaEvents* const events = match == nullptr ? nullptr : match->find_events();
+        if (events == nullptr || events->has_history()) {
+          respond(0);
+          return;
         }
-        respond(match != nullptr);
+        respond(events->get_missing_range().second);
+        match->add_history_source(request.holder);
       });
   const auto server = std::make_shared<RequestServer>(context, matches);
   context.rpc.serve<ServeRequest>(std::bind_front(&RequestServer::serve_call, server));
