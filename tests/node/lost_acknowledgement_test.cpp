@@ -172,7 +172,11 @@ class ExpiredAcknowledgementTest : public ResultTest {
     backup = create_backup();
     call<std::monostate>(AcknowledgeResultRequest{"m"}, find_uninvolved_node(match));
     cluster->run_for(90s);
-    EXPECT_EQ(count_files(".twa"), 0);
+    EXPECT_EQ(count_files(".twa") + count_files(".twm"), 0);
+    // Otherwise a power loss can bring the deleted files back.
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      EXPECT_TRUE(cluster->get_node(index).get_disk().sync_directory().is_ok());
+    }
     EXPECT_EQ(get_store_data().execute(StorePrune{1min})->match_count, 1U);
   }
 

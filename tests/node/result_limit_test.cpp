@@ -62,10 +62,15 @@ TEST_F(ResultLimitTest, AcknowledgedCommandOutlivesAPowerLossOfTheCluster) {
 TEST_F(ResultLimitTest, AcknowledgedInputOutlivesAPowerLossOfTheCluster) {
   play_match();
   SimulatedClient& player = join_match({"m", "player"});
-  player.set_input_source([] { return Input(); });
+  InputSequence input_count = 0;
+  player.set_input_source([&] {
+    ++input_count;
+    return Input();
+  });
+  set_member_conditions({.fsync_delay = 300ms});
   cluster->run_for(1s);
   const Client& client = player.get_client();
-  const InputSequence sequence = client.get_acknowledged_sequence();
+  const InputSequence sequence = input_count;
   const Tick tick_before_input = client.get_view().get_tick();
   ASSERT_TRUE(
       cluster->run_until([&] { return client.get_acknowledged_sequence() > sequence; }, 1s));
