@@ -64,3 +64,4 @@ deletion needs no space, so the read can wait for it.
   has the fix.
 - **A node with an empty data directory** stays in `missing_nodes`, because its real disk may only be unmounted.
 - **A witness that returns after its match was pruned** keeps its entry, and repeats its report, because a running record has no date.
+  That [now ends](open-result-limits.md#a-witness-that-returns-after-its-match-was-pruned) with a later prune.
