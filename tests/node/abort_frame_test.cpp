@@ -66,7 +66,7 @@ TEST_F(AbortFrameTest, RequestAbortsAMatchThatHasNoMachineForAStandby) {
     players.clear();
     start_cluster({.cluster = {.node_count = 2, .witness_node_count = 1}});
     match = create_match("m");
-    const Client& client = join_match({"m", "player"}).get_client();
+    SimulatedClient& player = join_match({"m", "player"});
     cluster->run_for(1s);
     get_node(kills_primary ? match.primary : match.standbys.at(0)).kill();
     cluster->run_for(2s);
@@ -76,8 +76,14 @@ TEST_F(AbortFrameTest, RequestAbortsAMatchThatHasNoMachineForAStandby) {
     EXPECT_EQ(read_record().abort_cause, AbortCause::kRequested);
     EXPECT_THAT(read_record().end_reason, testing::EndsWith("no standby"));
     cluster->run_for(1s);
-    EXPECT_EQ(client.get_disconnect_reason(),
-              kills_primary ? DisconnectReason::kMatchFailed : DisconnectReason::kMatchAborted);
+    const Tick saved_tick = call<MatchResult>(GetResultRequest{"m"}, 2).saved_tick;
+    const auto page =
+        call<EventPage>(ReadEventsRequest{"m", player.get_events().back().sequence + 1}, 2);
+    const bool lacks_saved_event =
+        !page.events.empty() && page.events.front().event.tick <= saved_tick;
+    EXPECT_EQ(player.get_client().get_disconnect_reason(), kills_primary && lacks_saved_event
+                                                               ? DisconnectReason::kMatchFailed
+                                                               : DisconnectReason::kMatchAborted);
   }
 }
 
