@@ -356,3 +356,4 @@
 - [After a power loss, a drain failed until the backend had acknowledged](drain-after-power-loss.md)
 - [A drain took a running match's older events with it](drain-takes-older-events.md)
 - [An abort during a failover returned tick 0, and its result never became complete](abort-during-failover.md)
+- [Damage to the end of a killed node's journal was not reported](truncation-after-kill.md)

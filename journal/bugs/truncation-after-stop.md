@@ -14,6 +14,4 @@ were closed; the tools still do.
 
 **Tests.** `JournalThreadTest.TruncationOfTheLastRecordsIsReportedAfterAStop` and `TornHeaderOfTheFinalSegmentIsNotReported`.
 
-**Still open.** After a kill, a truncated newest segment leaves the same files as a power loss at an earlier time, so no reader can
-report one without the other (`DamagedSegmentKnownIssueTest`). A second file with the synced size was not built. It needs a write
-per commit, and a copy of a running node's directory would be reported as corrupt if that file was copied after the segment.
+The same damage after a kill [was fixed later](truncation-after-kill.md).

@@ -16,4 +16,4 @@ write per commit to another place, [except after a clean stop](truncation-after-
 **Cost.** A start reads one more segment, of at most 64 MiB. The format is unchanged.
 
 **Test.** `DamagedSegmentTest.TruncationOfAnEarlierRunsLastSegmentIsReported` and
-`FlippedByteInTheLastBatchOfAKilledNodeIsReported`; `DamagedSegmentKnownIssueTest` shows the remainder.
+`FlippedByteInTheLastBatchOfAKilledNodeIsReported`. The remainder [was fixed later](truncation-after-kill.md).

@@ -38,6 +38,11 @@ class FileSystem {
   // Replaces `output` with up to `size` bytes from `offset`; fewer only at the end of the file.
   virtual Status read_file(const std::string& name, std::uint64_t offset, std::size_t size,
                            Bytes& output) const = 0;
+  // Returns how much of a file from `create_log_file` is known to have been synced, whatever has
+  // happened to it since, or 0.
+  [[nodiscard]] virtual std::uint64_t read_synced_size(const std::string& /*name*/) const {
+    return 0;
+  }
   // Returns kResourceExhausted if there is no room for new files, whatever their size.
   [[nodiscard]] virtual Result<std::uint64_t> get_free_bytes() const = 0;
   // Returns the path of `name`, for messages.

@@ -37,6 +37,10 @@ class JournalScan::Scanner {
         synced_size = std::max(synced_size, header->previous_synced_size);
       }
     }
+    if (!segments_.empty()) {
+      const SegmentIndex last_index = segments_.back().index;
+      synced_sizes_[last_index] = files_.read_synced_size(make_segment_name(last_index));
+    }
   }
 
   bool scan_next_segment(Bytes& buffer) {

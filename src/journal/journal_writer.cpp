@@ -14,11 +14,13 @@ constexpr std::uint64_t kMaxSegmentBytes = std::uint64_t{1} << 30;
 // This fraction of the quota is left to the records that a trim writes.
 constexpr std::uint64_t kQuotaReserveDivisor = 8;
 
-// Returns how much of a segment its own records show to be synced, or 0 if it cannot be read.
+// Returns how much of a segment its own records or the file system show to be synced.
 std::uint64_t read_synced_size(const FileSystem& files, SegmentIndex index, std::uint64_t salt) {
   Bytes bytes;
-  return read_segment_bytes(files, index, bytes).is_ok() ? parse_segment(bytes, salt, 0).synced_size
-                                                         : 0;
+  const std::uint64_t size = files.read_synced_size(make_segment_name(index));
+  return read_segment_bytes(files, index, bytes).is_ok()
+             ? parse_segment(bytes, salt, size).synced_size
+             : size;
 }
 
 }  // namespace

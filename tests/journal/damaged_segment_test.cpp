@@ -1,7 +1,6 @@
 #include "journal/archive_store.h"
 #include "journal/journal_fixture.h"
 #include "journal/journal_scan.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -18,12 +17,10 @@ class DamagedSegmentTest : public JournalTest {
     return scan_journal(node.get_disk()).logs.at(0).get_location(tick);
   }
 
-  // Appends `zero_count` zeros to the remaining `size` bytes.
-  void truncate_first_segment(std::size_t size, std::size_t zero_count = 0) {
+  void truncate_first_segment(std::size_t size) {
     MemoryFileSystem& disk = node.get_disk();
     Bytes bytes;
     ASSERT_TRUE(disk.read_file(segment_name, 0, size, bytes).is_ok());
-    bytes.resize(bytes.size() + zero_count);
     ASSERT_TRUE(disk.remove_file(segment_name).is_ok());
     ASSERT_TRUE((*disk.create_file(segment_name))->append(bytes).is_ok());
   }
@@ -116,32 +113,6 @@ TEST_F(DamagedSegmentTest, RepeatedRecoveryAddsNoSecondFile) {
   node.get_disk().set_unreadable_file({});
   recover_match_ids();
   EXPECT_EQ(*list_outbox_files(node.get_disk()), recovery.files);
-}
-
-using DamagedSegmentKnownIssueTest = DamagedSegmentTest;
-
-TEST_F(DamagedSegmentKnownIssueTest, TruncationOfTheNewestSegmentIsReported) {
-  commit_ticks(10);
-  truncate_first_segment(find_frame(5).offset);
-  ASSERT_EQ(scan_journal(node.get_disk()).logs.at(0).last_tick, 4U);
-  expect_known_failure([&] { EXPECT_THAT(list_corruptions(), testing::Not(IsEmpty())); });
-}
-
-TEST_F(DamagedSegmentKnownIssueTest, ZeroedSectorsInTheLastBatchAreReported) {
-  constexpr std::size_t kSectorBytes = 512;
-  commit_ticks(10);
-  const auto get_segment_size = [&] {
-    Bytes bytes;
-    EXPECT_TRUE(node.get_disk().read_file(segment_name, 0, 1 << 20, bytes).is_ok());
-    return bytes.size();
-  };
-  const std::size_t intact_size = (get_segment_size() / kSectorBytes + 1) * kSectorBytes;
-  node.append({1, ReplicaCloseRecord{CloseKind::kAborted, std::string(2 * kSectorBytes, 'x')}});
-  ASSERT_TRUE(node.commit());
-  ASSERT_GT(get_segment_size(), intact_size);
-  truncate_first_segment(intact_size, /*zero_count=*/get_segment_size() - intact_size);
-  ASSERT_EQ(scan_journal(node.get_disk()).logs.at(0).last_tick, 10U);
-  expect_known_failure([&] { EXPECT_THAT(list_corruptions(), testing::Not(IsEmpty())); });
 }
 
 TEST_F(DamagedSegmentTest, LogWhoseCloseRecordWasTruncatedIsNotRecovered) {

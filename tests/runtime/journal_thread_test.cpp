@@ -146,6 +146,34 @@ TEST_F(JournalThreadTest, TruncationOfTheLastRecordsIsReportedAfterAStop) {
   }
 }
 
+// An idle journal has the files that a kill would leave.
+TEST_F(JournalThreadTest, DamageToTheLastBatchIsReportedWithoutAStop) {
+  constexpr std::size_t kSectorBytes = 512;
+  const std::string payload(4 * kSectorBytes, 'x');
+  commit_record({7, ReplicaCloseRecord{.reason = payload}});
+  ASSERT_THAT(scan_journal(files).corruptions, testing::IsEmpty());
+
+  const std::string segment_name = make_segment_name(1);
+  const std::string path = files.get_path(segment_name);
+  const std::size_t padded_size = std::filesystem::file_size(path);
+  // The second size zeroes the batch's last sectors, and the third removes the whole batch.
+  for (const std::size_t size : {2 * kSectorBytes, padded_size, kSegmentHeaderBytes}) {
+    std::filesystem::resize_file(path, size);
+    EXPECT_THAT(scan_journal(files).corruptions,
+                testing::ElementsAre(testing::HasSubstr(segment_name)))
+        << size;
+  }
+}
+
+TEST_F(JournalThreadTest, CopyOfARunningJournalIsNotCorruptIfItsSegmentWasCopiedFirst) {
+  commit_record({7, ReplicaCloseRecord{}});
+  std::filesystem::copy(get_path("journal"), get_path("copy"));
+  commit_record({8, ReplicaCloseRecord{}});
+  std::filesystem::copy_file(get_path("journal/synced-size"), get_path("copy/synced-size"),
+                             std::filesystem::copy_options::overwrite_existing);
+  EXPECT_THAT(scan_journal(DiskFileSystem(get_path("copy"))).corruptions, testing::IsEmpty());
+}
+
 TEST_F(JournalThreadTest, TornHeaderOfTheFinalSegmentIsNotReported) {
   append_record(0, false);
   journal.reset();

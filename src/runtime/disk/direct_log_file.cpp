@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "common/error.h"
 
@@ -19,6 +20,7 @@ DirectLogFile::DirectLogFile(FileDescriptor file, std::string path)
     : file_(std::move(file)), path_(std::move(path)) {}
 
 DirectLogFile::~DirectLogFile() {
+  size_file_.reset();  // Nobody has been told that the buffered bytes are durable.
   std::ignore = sync();
   std::ignore = ftruncate(file_.get(), static_cast<off_t>(synced_size_));
 }
@@ -45,7 +47,10 @@ Status DirectLogFile::sync() {
   status = status.is_ok() ? verify_sentinel_block() : status;
   has_failed_ = !status.is_ok();
   if (status.is_ok()) {
-    synced_size_ = size_;
+    // The first batch is a segment's header, which has no data to lose.
+    if (std::exchange(synced_size_, size_) != 0 && size_file_) {
+      size_file_->write_size(synced_size_);
+    }
     update_sentinel_block(used_count - 1);
     buffer_offset_ += (used_count - 1) * kBlockBytes;
     blocks_.front() = blocks_[used_count - 1];

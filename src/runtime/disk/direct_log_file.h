@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "journal/file_system.h"
+#include "runtime/disk/synced_size_file.h"
 #include "runtime/system/system.h"
 
 namespace tickwire {
@@ -35,6 +36,7 @@ class DirectLogFile final : public WritableFile {
 
   FileDescriptor file_;
   std::string path_;
+  std::optional<SyncedSizeFile> size_file_{path_};
   std::vector<Block> blocks_;  // The file's content from `buffer_offset_`, followed by zeros.
   // The last block before `buffer_offset_` that is not all zeros.
   Block sentinel_block_;

@@ -87,6 +87,10 @@ Status DiskFileSystem::read_file(const std::string& name, std::uint64_t offset, 
   return {};
 }
 
+std::uint64_t DiskFileSystem::read_synced_size(const std::string& name) const {
+  return read_synced_size_file(directory_ / name);
+}
+
 Status DiskFileSystem::retain_file(const std::string& name) {
   FileDescriptor file(open(get_path(name).c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open()) {

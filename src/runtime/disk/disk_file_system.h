@@ -19,6 +19,7 @@ class DiskFileSystem final : public FileSystem {
   [[nodiscard]] Result<std::vector<FileInfo>> list_files() const override;
   Status read_file(const std::string& name, std::uint64_t offset, std::size_t size,
                    Bytes& output) const override;
+  [[nodiscard]] std::uint64_t read_synced_size(const std::string& name) const override;
   [[nodiscard]] Result<std::uint64_t> get_free_bytes() const override;
   [[nodiscard]] std::string get_path(const std::string& name) const override;
   Result<std::unique_ptr<WritableFile>> create_file(const std::string& name) override;
