@@ -357,3 +357,4 @@
 - [A drain took a running match's older events with it](drain-takes-older-events.md)
 - [An abort during a failover returned tick 0, and its result never became complete](abort-during-failover.md)
 - [Damage to the end of a killed node's journal was not reported](truncation-after-kill.md)
+- [A backend that polled its pending results kept the nodes from uploading them](polls-starve-uploads.md)

@@ -99,6 +99,28 @@ class SqliteStoreTest : public StoreTest {
   const StoreOptions options{"sqlite:" + (get_path() / "store").string()};
 };
 
+TEST_F(SqliteStoreTest, RequestsOfTheNodeAndOfTheBackendTakeTurns) {
+  std::promise<void> submission;
+  std::promise<void> completion;
+  std::string order;  // SQLite has one connection, and so one thread.
+  StoreClient client(options);
+  client.submit(
+      StoreListNodes(), [&](const auto& /*response*/) { submission.get_future().wait(); }, 1h);
+  for (const char kind : std::string("bbbbnn")) {
+    client.submit(
+        kind == 'b' ? StoreRequest(StoreGetMatch{"m"}) : StoreReportMatches{{{"m", 1, running}}},
+        [&, kind](const auto& /*response*/) {
+          if (order += kind; order.size() == 6) {
+            completion.set_value();
+          }
+        },
+        1h);
+  }
+  submission.set_value();
+  completion.get_future().wait();
+  EXPECT_EQ(order, "bnbnbb");
+}
+
 TEST_F(SqliteStoreTest, MatchesThatWereDeletedWithoutForeignKeysCanBeReportedAgain) {
   call(StoreRegisterMatch{"running", 1, running});
   upload_copy(ended, make_final_copy(1, 4));

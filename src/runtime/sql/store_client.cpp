@@ -1,5 +1,6 @@
 #include "runtime/sql/store_client.h"
 
+#include <algorithm>
 #include <condition_variable>
 #include <future>
 #include <list>
@@ -12,6 +13,19 @@
 #include "store/sql_store.h"
 
 namespace tickwire {
+namespace {
+
+// A node has only a few of these at a time, whereas a backend can fill the queue with the others.
+bool is_node_request(const StoreRequest& request) {
+  return std::holds_alternative<StoreHeartbeat>(request) ||
+         std::holds_alternative<StoreDeregisterNode>(request) ||
+         std::holds_alternative<StoreListNodes>(request) ||
+         std::holds_alternative<StoreReportMatches>(request) ||
+         std::holds_alternative<StoreUploadCopies>(request) ||
+         std::holds_alternative<StoreFinishReconciliation>(request);
+}
+
+}  // namespace
 
 class StoreClient::Implementation {
  public:
@@ -108,8 +122,17 @@ class StoreClient::Implementation {
     if (is_stopping_) {
       return std::nullopt;
     }
-    Task task = std::move(queue_.front());
-    queue_.pop_front();
+    // A request of the node skips the queue, but takes at most one connection and every second
+    // turn in that way. So neither kind starves the other.
+    auto position = queue_.begin();
+    if (!was_node_request_ && node_request_count_ == 0) {
+      position = std::ranges::find_if(queue_, is_node_request, &Task::request);
+      position = position == queue_.end() ? queue_.begin() : position;
+    }
+    Task task = std::move(*position);
+    queue_.erase(position);
+    was_node_request_ = is_node_request(task.request);
+    node_request_count_ += was_node_request_ ? 1 : 0;
     return task;
   }
 
@@ -126,6 +149,7 @@ class StoreClient::Implementation {
       {
         const std::scoped_lock lock(mutex_);
         last_status_ = get_outage_status(response);
+        node_request_count_ -= is_node_request(task->request) ? 1 : 0;
       }
       finish_task(*task, std::move(response));
     }
@@ -195,8 +219,10 @@ class StoreClient::Implementation {
   std::condition_variable deadline_changed_;
   std::list<Task> queue_;
   std::size_t idle_thread_count_ = 0;
-  TimePoint next_deadline_ = kNever;  // At which `expire_requests` scans `queue_`.
-  Status last_status_;                // Of the last request that has run.
+  std::size_t node_request_count_ = 0;  // In progress.
+  bool was_node_request_ = false;       // The task that has started last.
+  TimePoint next_deadline_ = kNever;    // At which `expire_requests` scans `queue_`.
+  Status last_status_;                  // Of the last request that has run.
   std::atomic<bool> is_stopping_ = false;
   std::vector<std::thread> threads_;
 };
