@@ -358,3 +358,4 @@
 - [An abort during a failover returned tick 0, and its result never became complete](abort-during-failover.md)
 - [Damage to the end of a killed node's journal was not reported](truncation-after-kill.md)
 - [A backend that polled its pending results kept the nodes from uploading them](polls-starve-uploads.md)
+- [During an upgrade, recovery mode started without a loss and did not end](recovery-mode-during-upgrade.md)

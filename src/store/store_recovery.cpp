@@ -43,17 +43,16 @@ StoreState read_mode(SqlTransaction& transaction, ClusterRow& cluster) {
   return state;
 }
 
-// What a pass in recovery mode stores as its time. An ordinary pass stores the current time, which
-// exceeds `recovery_time` too if the transaction that starts the mode has not committed yet.
+// What a pass stores as its time, given the start of the last mode that it has seen. The current
+// time would also count for a mode whose transaction has not committed yet. An older node stores
+// the start of its pass.
 WallTime get_recovery_pass_time(WallTime recovery_time) { return recovery_time + 1us; }
 
 void add_nodes(SqlTransaction& transaction, StoreState& state) {
   for (auto& [node, time] : transaction.execute<std::string, WallTime>(
            R"(SELECT node, reconciliation_time FROM tickwire_nodes WHERE is_deregistered = 0
               ORDER BY node)")) {
-    const bool is_reconciled = state.is_recovering
-                                   ? time == get_recovery_pass_time(state.recovery_time)
-                                   : time > state.recovery_time;
+    const bool is_reconciled = time > state.recovery_time;
     (is_reconciled ? state.reconciled_nodes : state.unreconciled_nodes).push_back(std::move(node));
   }
 }
@@ -89,9 +88,8 @@ StoreState finish_reconciliation(SqlTransaction& transaction, ClusterRow& cluste
                                  const StoreFinishReconciliation& request) {
   if (request.recovery_time == (cluster.is_recovering ? cluster.recovery_time : WallTime())) {
     // A mode that another transaction starts meanwhile must not count this pass.
-    transaction.enqueue(
-        "UPDATE tickwire_nodes SET reconciliation_time = $2 WHERE node = $1", request.node,
-        cluster.is_recovering ? get_recovery_pass_time(cluster.recovery_time) : cluster.now);
+    transaction.enqueue("UPDATE tickwire_nodes SET reconciliation_time = $2 WHERE node = $1",
+                        request.node, get_recovery_pass_time(cluster.recovery_time));
   }
   if (!cluster.is_recovering) {
     return {.prune_watermark = cluster.prune_watermark,

@@ -1,6 +1,7 @@
 #include "store/store_schema.h"
 
 #include "common/error.h"
+#include "store/store.h"
 
 namespace tickwire {
 namespace {
@@ -81,10 +82,13 @@ constexpr std::array kPostgresqlStatements{
          SET (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 100000))",
 };
 
-// True unless the row {0} of tickwire_matches is prunable, or only reserves an id.
+// True unless the row {0} of tickwire_matches is prunable, or only reserves an id. An older
+// program raises the watermark after its deletions, so an acknowledgement of the age {1} suffices.
 constexpr const char* kIsUnexpectedDeletion = R"(
     ({0}.revision > 0 OR {0}.result_revision > 0 OR {0}.phase IN ('ended', 'aborted')) AND
-    {0}.acknowledgement_time NOT BETWEEN 1 AND (SELECT prune_watermark FROM tickwire_cluster) - 1)";
+    {0}.acknowledgement_time NOT BETWEEN 1 AND (SELECT prune_watermark FROM tickwire_cluster) - 1 AND
+    {0}.acknowledgement_time NOT BETWEEN 1 AND
+      (SELECT coalesce(max(heartbeat_time), 0) FROM tickwire_nodes) - {1})";
 
 // Such a deletion starts automatic recovery mode in its own transaction, so that no request takes
 // the missing row for a free id. {0} is kAutomaticRecovery, and {1} is kIsUnexpectedDeletion.
@@ -136,7 +140,8 @@ void create_missing_triggers(SqlTransaction& transaction) {
   }
   using Statements = std::span<const char* const>;
   const std::string condition =
-      fmt::format(fmt::runtime(kIsUnexpectedDeletion), is_postgresql ? "deleted" : "old");
+      fmt::format(fmt::runtime(kIsUnexpectedDeletion), is_postgresql ? "deleted" : "old",
+                  kMinPruneAge / 2 / 1us);
   for (const char* const statement :
        is_postgresql ? Statements(kPostgresqlTriggers) : Statements(kSqliteTriggers)) {
     transaction.execute(fmt::format(fmt::runtime(statement), int{kAutomaticRecovery}, condition));

@@ -136,6 +136,31 @@ TEST_F(SqliteStoreTest, MatchesThatWereDeletedWithoutForeignKeysCanBeReportedAga
   EXPECT_EQ(read_payloads().size(), 4U);
 }
 
+TEST_F(SqliteStoreTest, PruneOfAnOlderProgramStartsNoRecoveryMode) {
+  call(StoreHeartbeat{"a", 1, {}});
+  upload_copy(ended, make_final_copy(1, 4));
+  StoreConnector connector(options);
+  SqlConnection& pruner = **connector.connect();
+  ASSERT_TRUE(
+      pruner.execute("UPDATE tickwire_matches SET acknowledgement_time = 1000", {}).is_ok());
+  ASSERT_TRUE(pruner.execute("DELETE FROM tickwire_matches", {}).is_ok());
+  EXPECT_FALSE(call(StoreGetState()).is_recovering);
+}
+
+TEST_F(SqliteStoreTest, PassOfAnOlderNodeCountsIfItStartedInRecoveryMode) {
+  call(StoreHeartbeat{"a", 1, {}});
+  call(StoreSetRecoveryMode{true});
+  StoreConnector connector(options);
+  for (const int offset_us : {-1000, 1000}) {
+    const std::string statement = fmt::format(
+        "UPDATE tickwire_nodes SET reconciliation_time = "
+        "(SELECT recovery_time FROM tickwire_cluster) + {}",
+        offset_us);
+    ASSERT_TRUE((*connector.connect())->execute(statement, {}).is_ok());
+    EXPECT_EQ(call(StoreGetState()).unreconciled_nodes.empty(), offset_us > 0);
+  }
+}
+
 TEST(MemoryStoreTest, RestoresBackupsAndRefusesWritesWhileFull) {
   MemoryStore store([] { return WallTime(1h); });
   const auto register_match = [&](const char* match_id) {
