@@ -56,3 +56,9 @@ Storing frames on the witnesses would avoid that, but each tick would wait for a
 
 It keeps its entry, and repeats its report, until a prune moves the watermark past its return (`PrunedWitnessTest`). A restart of the node starts that wait again. Its reports create no row, and
 its drain succeeds. It cannot forget the entry earlier: an old match whose row was lost looks the same, and needs that vote for its outcome.
+
+## A list while a zone is cut off
+
+Two machines lose the store and the other nodes, and the backend creates a match with a generated id on them. For the other nodes, that run equals one in which those machines
+have failed. A list can therefore either omit the match, or be `unavailable` whenever two listed machines are silent. The second would stop all lists for ten minutes after the loss
+of a zone, and was not built. `ListKnownIssueTest` shows the case, which an independent, model-run test of the core has found.

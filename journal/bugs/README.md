@@ -359,3 +359,4 @@
 - [Damage to the end of a killed node's journal was not reported](truncation-after-kill.md)
 - [A backend that polled its pending results kept the nodes from uploading them](polls-starve-uploads.md)
 - [During an upgrade, recovery mode started without a loss and did not end](recovery-mode-during-upgrade.md)
+- [A node that had started during the store's outage denied lost results](restarted-node-denies-lost-rows.md)

@@ -1,6 +1,7 @@
 // Recovery mode: when it starts and ends, and what the nodes restore and answer meanwhile.
 #include "node/upload_fixture.h"
 #include "replication/match_attributes.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -261,6 +262,53 @@ TEST_F(StoreRecoveryTest, AllNodesAnswerForTheOwnerOfAnIdWithTwoRunningMatches) 
     EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, index).summary.incarnation,
               read_record().incarnation);
   }
+}
+
+TEST_F(StoreRecoveryTest, NodeThatStartedDuringTheOutageDeniesNoLostResult) {
+  for (const bool loses_commits : {true, false}) {
+    start_nodes(5);
+    match = create_match("m");
+    end_match();
+    cluster->run_for(10s);
+    const int node_index = find_uninvolved_node(match);
+    SimulatedNode& node = cluster->get_node(node_index);
+    const auto set_store_blocked = [&](bool is_blocked) {
+      for (int index = 0; index < 5; ++index) {
+        cluster->get_node(index).set_conditions({.blocks_store = is_blocked});
+      }
+    };
+    node.kill();
+    node.restart();
+    set_store_blocked(true);
+    cluster->run_for(5s);
+    if (loses_commits) {
+      get_store_data().restore_backup(backup);
+    }
+    node.set_conditions({});
+    cluster->run_for(5s);
+    EXPECT_EQ(get_error(GetResultRequest{loses_commits ? "m" : "unused"}, node_index).get_code(),
+              loses_commits ? StatusCode::kUnavailable : StatusCode::kNotFound);
+
+    set_store_blocked(false);
+    cluster->run_for(20s);
+    EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}, node_index).incarnation, match.incarnation);
+    EXPECT_EQ(get_error(GetResultRequest{"unused"}, node_index).get_code(), StatusCode::kNotFound);
+  }
+}
+
+using ListKnownIssueTest = StoreRecoveryTest;
+
+TEST_F(ListKnownIssueTest, ListOmitsNoMatchOfAnIsolatedZone) {
+  start_nodes(6);
+  for (const int index : {0, 1}) {
+    cluster->get_node(index).set_conditions({.is_partitioned = true});
+  }
+  cluster->run_for(10s);
+  call<MatchStatus>(CreateMatchRequest{make_test_spec("")}, 0);
+  const ControlResponse response = cluster->call_node(5, ListMatchesRequest{});
+  expect_known_failure([&] {
+    EXPECT_TRUE(!response.status.is_ok() || !std::get<MatchPage>(response.body).matches.empty());
+  });
 }
 
 TEST_F(StoreRecoveryTest, ListAfterAnOutageHasEveryConfirmedMatch) {

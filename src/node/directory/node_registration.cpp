@@ -152,10 +152,11 @@ void NodeRegistration::write_record() {
     context_.store.submit(
         StoreHeartbeat{own_record_.get_name(), run_id, encode_node_record(own_record_),
                        std::max(kMinTimeToLive, kCyclesPerTimeToLive * cycle_interval_),
-                       context_.last_heartbeat.time},
+                       heartbeats_.get_own_time()},
         [this, run_id, finish](const Result<HeartbeatReceipt>& receipt) {
           if (receipt.is_ok()) {
-            context_.last_heartbeat = {own_record_.get_name(), run_id, receipt->heartbeat_time};
+            heartbeats_.handle_confirmation(
+                {own_record_.get_name(), run_id, receipt->heartbeat_time}, receipt->is_recovering);
             context_.messages.handle_message(*receipt);
           }
           finish(receipt);
@@ -171,6 +172,7 @@ void NodeRegistration::finish_cycle(const Status& status) {
   const TimePoint now = context_.get_now();
   if (!status.is_ok()) {
     last_failure_time_ = now;
+    heartbeats_.handle_failure();
     if (is_store_available_.value_or(true)) {
       context_.io.report_event({.kind = NodeEventKind::kStoreError,
                                 .time = now,

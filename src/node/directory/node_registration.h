@@ -1,6 +1,7 @@
 // Keeps this node's record in the store, and reads the records that have changed there.
 #pragma once
 
+#include "node/directory/heartbeat_tracker.h"
 #include "node/directory/node_table.h"
 #include "node/services/service_context.h"
 
@@ -43,6 +44,7 @@ class NodeRegistration {
   const NodeRecord& own_record_;
   NodeTable& table_;
   std::function<void()> handle_progress_;
+  HeartbeatTracker heartbeats_{context_};
   std::optional<NodeRecord> name_owner_;  // Another process that has this name, and answers.
   WallTime cursor_{};
   std::uint64_t stored_sequence_ = 0;

@@ -38,6 +38,7 @@ enum class RpcMethod : std::uint8_t {
   kRelayMessage = 49,
   kExchangeRecords = 60,
   kPingNode = 61,
+  kReadHeartbeat = 62,
   kCreateWitness = 80,
   kDescribeVoter = 81,
   kReportVoter = 82,
