@@ -9,8 +9,8 @@ class SavedTickTest : public VotingTest {
  protected:
   void SetUp() override { start_playing(3); }
 
-  void start_playing(int node_count) {
-    start_cluster({.cluster = {.node_count = node_count}});
+  void start_playing(int node_count, int witness_count = 0) {
+    start_cluster({.cluster = {.node_count = node_count, .witness_node_count = witness_count}});
     MatchSpec spec = make_test_spec("m");
     spec.parameters["event_interval_ticks"] = 1.0;
     match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
@@ -96,20 +96,19 @@ TEST_F(SavedTickTest, UnresolvedMatchServesNoEventThatItReplacesAfterResuming) {
 }
 
 TEST_F(SavedTickTest, AbortDuringAFailoverReturnsTheLastTickAndHasACompleteResult) {
-  int standby_abort_count = 0;
-  for (Duration delay = 0ms; delay <= 100ms; delay += 20ms) {
-    start_playing(3);
+  for (const Duration delay : {0ms, 50ms, 500ms}) {
+    // Without a machine for a new standby, the takeover cannot finish before the abort.
+    start_playing(/*node_count=*/2, /*witness_count=*/1);
     const int node_index = get_node_index(match.standbys[0]);
     const Tick command_tick = call<AppliedTick>(SendCommandRequest{"m", "emit"}).tick;
     get_node(match.primary).kill();
     cluster->run_for(delay);
     EXPECT_GE(call<AppliedTick>(AbortMatchRequest{"m"}, node_index).tick, command_tick);
     cluster->run_for(3s);
-    standby_abort_count += read_record().primary.id == match.primary.id ? 1 : 0;
+    ASSERT_EQ(read_record().primary.id, match.primary.id);
     EXPECT_FALSE(call<MatchResult>(GetResultRequest{"m"}, node_index).may_lack_events);
     EXPECT_GE(find_last_saved_event(node_index), player->get_events().back().sequence);
   }
-  EXPECT_GT(standby_abort_count, 0);
 }
 
 class SavedTickOnFiveNodesTest : public SavedTickTest {
