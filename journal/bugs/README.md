@@ -360,3 +360,4 @@
 - [A backend that polled its pending results kept the nodes from uploading them](polls-starve-uploads.md)
 - [During an upgrade, recovery mode started without a loss and did not end](recovery-mode-during-upgrade.md)
 - [A node that had started during the store's outage denied lost results](restarted-node-denies-lost-rows.md)
+- [A delay of all machines moved matches (partly open)](common-delay-moves-matches.md)

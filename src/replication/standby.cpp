@@ -161,6 +161,10 @@ AckMessage Standby::make_ack(Term term, TimePoint now) {
                    now);
   const bool has_slow_disk = slow_disk_.update(
       state_.unsynced_events.is_overdue(now) && now >= state_.checkpoint_sync_deadline, now);
+  // The frames of this worker's own primaries show a delay of all machines sooner than its probes.
+  // With one standby, their only receiver may be the primary's machine.
+  const bool has_slow_link = state_.host.has_slow_probes() ||
+                             (state_.config.standbys.size() > 1 && state_.host.has_local_queue());
   return {.term = term,
           .end_offset = state_.log.get_end_offset(),
           .last_tick = last_tick,
@@ -179,7 +183,7 @@ AckMessage Standby::make_ack(Term term, TimePoint now) {
               .probing_percent = state_.probing_percent,
               .has_client_route = state_.probing_percent > 0 && state_.host.reaches_most_clients(),
               .is_missing_clients = state_.is_missing_clients,
-              .has_slow_probes = state_.host.has_slow_probes(),
+              .has_slow_probes = has_slow_link,
               .has_learner = learners_.size() > 0,
               .rank = state_.rank}};
 }

@@ -186,17 +186,26 @@ TEST(SlowMachineKnownIssueTest, SlowNetworkOfAPrimaryAddsNoLag) {
   expect_known_bound_failure(scenario, {.key = "view_lag_without_exclusions_ms.p999", .max = 100});
 }
 
-TEST(SlowMachineKnownIssueTest, DelayOfAllMachinesMovesNoMatch) {
+Scenario make_common_delay_scenario(int match_count) {
   Scenario scenario = make_small_scenario();
   scenario.duration_s = 4;
   scenario.cluster.node_count = 6;
-  scenario.match.count = 6;
+  scenario.match.count = match_count;
   scenario.faults = {{.at_s = 1,
                       .action = FaultAction::kSlowNetwork,
                       .targets = {FaultTarget::kAllNodes},
                       .delay_ms = 40}};
   scenario.bounds = {{.key = "primary_change_count", .max = 0}};
-  expect_known_scenario_failure(scenario, "primary_change_count is ");
+  return scenario;
+}
+
+TEST(SlowLinkTest, DelayOfAllMachinesMovesNoMatch) {
+  expect_no_failure(make_common_delay_scenario(6), "primary_change_count is ");
+}
+
+// About one seed in 25 fails.
+TEST(SlowMachineKnownIssueTest, DelayOfAllMachinesMovesNoMatchWhoseStandbysLeadNone) {
+  expect_known_scenario_failure(make_common_delay_scenario(2), "primary_change_count is ", 300);
 }
 
 TEST(StoreOutageTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage) {
