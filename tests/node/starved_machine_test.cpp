@@ -1,6 +1,7 @@
 // A machine that stalls, loses datagrams or queues them keeps no standby that a takeover would wait
 // for, even if the other workers are busy.
 #include "node/cluster_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -91,6 +92,29 @@ TEST_F(StarvedMachineTest, StandbyWithAShortDelayStays) {
   grow_queue(node, 400ms);
   cluster->run_for(5s);
   EXPECT_EQ(count_events(NodeEventKind::kStandbyRemoved), 0);
+}
+
+using StarvedMachineKnownIssueTest = StarvedMachineTest;
+
+// The delay starts while the learner loads. It is too long for a listing, and too short for a
+// dismissal.
+TEST_F(StarvedMachineKnownIssueTest, LearnerWithAShortDelayIsListedOrReplaced) {
+  start_cluster({.cluster = {.node_count = 5}});
+  const MatchSummary match = create_match("m");
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).set_conditions({.extra_load_cost = 2s});
+  }
+  cluster->find_node(match.standbys.front().worker.node).kill();
+  constexpr std::string_view kPrefix = "seeding a standby on node ";
+  const auto find_seeding = [&] {
+    return std::ranges::find_if(
+        events, [&](const NodeEvent& event) { return event.detail.starts_with(kPrefix); });
+  };
+  events.clear();
+  ASSERT_TRUE(cluster->run_until([&] { return find_seeding() != events.end(); }, 2s));
+  grow_queue(find_seeding()->detail.substr(kPrefix.size()), 400ms);
+  cluster->run_for(15s);
+  expect_known_failure([&] { EXPECT_EQ(cluster->get_record("m").config.standbys.size(), 2U); });
 }
 
 TEST_F(StarvedMachineTest, EmptyWorkerCountsAsSlowWhileItKeepsStalling) {
