@@ -85,6 +85,16 @@ Three nodes with two workers and 66 matches had no disconnect either, but their 
 | The stall with 33 matches, two runs | 55.2 and 53.8 snapshots/s. In the run that recorded it, only the two seconds of the stall had fewer than 20. One client resumed late. |
 | `overload`, four runs | One passed. Two had 2 and 8 client-seconds below 20 during the burst. One of those had a handover for probes, which a full successor now prevents. One had two takeovers at a low load, before the burst. |
 
+After the [fixes for starved machines](bugs/standby-behind-a-queue.md), the three scenarios ran again on six cores of a busy VM: three for the nodes, and three for the
+store and the bots, of which 98% were light. The pause and the stall hit 24 full matches. Each row has three runs.
+
+| Scenario | Result |
+| --- | --- |
+| The pause | All passed: 59.3 to 59.8 snapshots/s, and 99 to 101 ms at p99.9. A fourth with 90% light bots had 236 ms, after 22 further changes of primary that began 15 s after the pause. |
+| The stall | All kept their bounds, with 53.4 to 56.5 snapshots/s and 7 to 12 changes of primary. 259 to 657 client-seconds were below 20. In the fourth run, one client resumed late. |
+| `overload` | None passed: 673 to 1,589 client-seconds were below 20, from the burst on. The bots were 150 to 222 ms late at p99, so the cause is open. It passes in the simulator. |
+| 264 to 360 small matches on four nodes, one pauses | 53.9 to 56.5 views/s from 20 to 30 s later, 135 to 197 changes of primary, and no disconnect |
+
 ## What stands in the way
 
 - **The second after a failure.** Where the ticks and the minimum rate alone need over 80% of a survivor, its takeovers make ticks late, and no snapshot is left to drop.
