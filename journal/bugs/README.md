@@ -361,3 +361,4 @@
 - [During an upgrade, recovery mode started without a loss and did not end](recovery-mode-during-upgrade.md)
 - [A node that had started during the store's outage denied lost results](restarted-node-denies-lost-rows.md)
 - [A delay of all machines moved matches (partly open)](common-delay-moves-matches.md)
+- [A large save made the other matches of its workers fail over](large-save-blocks-worker.md)

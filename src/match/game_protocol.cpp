@@ -39,13 +39,15 @@ GameTraits get_game_traits(const MatchSetup& setup, const Schema& schema) {
 }
 
 void write_tick_outputs(ByteWriter& writer, const Frame& frame, const ViewerMask& read_round_trips,
-                        std::size_t saved_state_size, const Selection& selection,
-                        const AiRequests& ai_requests, Duration duration) {
+                        std::size_t saved_state_size, const std::optional<SavedStateDigest>& digest,
+                        const Selection& selection, const AiRequests& ai_requests,
+                        Duration duration) {
   const StateChange& change = frame.state_change;
   write_values(writer, frame.is_last, frame.result, frame.requested_level, frame.command_receipts,
                change.random_state, change.prior_event_counts, change.kicked_players,
-               read_round_trips, saved_state_size, selection.viewers, selection.masks.size(),
-               selection.error, selection.duration, ai_requests, duration, !frame.events.empty());
+               read_round_trips, saved_state_size, digest, selection.viewers,
+               selection.masks.size(), selection.error, selection.duration, ai_requests, duration,
+               !frame.events.empty());
   if (!frame.events.empty()) {
     write_frame_events(writer, frame);
   }
@@ -64,9 +66,9 @@ Status read_tick_outputs(ByteSpan body, TickOutputs& outputs) {
   read_values(reader, frame.is_last, frame.result, frame.requested_level);
   read_bounded_vector(reader, frame.command_receipts, kMaxEventsPerTick);
   read_values(reader, change.random_state, change.prior_event_counts, change.kicked_players,
-              outputs.read_round_trips, saved_state_size, selection.viewers, mask_byte_count,
-              selection.error, selection.duration, outputs.ai_requests, outputs.duration,
-              has_events);
+              outputs.read_round_trips, saved_state_size, outputs.digest, selection.viewers,
+              mask_byte_count, selection.error, selection.duration, outputs.ai_requests,
+              outputs.duration, has_events);
   if (has_events) {
     read_frame_events(reader, /*has_group_members=*/true, frame);
   }
@@ -80,7 +82,8 @@ Status read_tick_outputs(ByteSpan body, TickOutputs& outputs) {
   const auto is_reply_valid = [](const CommandReceipt& receipt) {
     return receipt.reply.size() <= kMaxCommandReplyBytes;
   };
-  if (!reader.is_ok() || frame.requested_level.size() > kMaxLevelNameBytes ||
+  if (!reader.is_ok() || (outputs.digest && outputs.digest->size <= kMaxSavedStateBytes) ||
+      frame.requested_level.size() > kMaxLevelNameBytes ||
       frame.result.size() > (frame.is_last ? kMaxResultBytes : 0) ||
       !std::ranges::all_of(frame.command_receipts, is_reply_valid)) {
     return make_invalid_response_error("tick");

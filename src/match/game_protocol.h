@@ -8,6 +8,7 @@
 #include "match/frame.h"
 #include "match/game_log.h"
 #include "match/match_spec.h"
+#include "match/private_state.h"
 
 namespace tickwire {
 
@@ -39,7 +40,8 @@ struct RunTickRequest {
   // No client gets a snapshot of this tick, unless it is the last, so no custom relevance rule
   // runs.
   bool skips_selection = false;
-  TICKWIRE_FIELDS(frame, is_primary, needs_saved_state, skips_selection)
+  std::uint64_t previous_state_hash = 0;  // For a SavedStateDigest.
+  TICKWIRE_FIELDS(frame, is_primary, needs_saved_state, skips_selection, previous_state_hash)
 };
 
 // Answered with the output of Game::save.
@@ -107,9 +109,10 @@ struct TickOutputs {
   // Has only the events, the end, the result, the requested level, the replies, and of
   // `state_change` the random state, the kicks and the prior event counts.
   Frame frame;
-  ViewerMask read_round_trips{};  // The players whose round trip the game has read.
-  Bytes saved_state;              // The output of Game::save, if it was requested.
-  Selection selection;            // On a primary with a custom rule, for the occupied seats.
+  ViewerMask read_round_trips{};           // The players whose round trip the game has read.
+  Bytes saved_state;                       // The output of Game::save, if it was requested.
+  std::optional<SavedStateDigest> digest;  // Replaces a large `saved_state`, except in tick 0.
+  Selection selection;  // On a primary with a custom rule, for the occupied seats.
   AiRequests ai_requests;
   Duration duration{};  // Of Simulation::run_tick. Zero if this tick was not timed.
   ByteSpan world;       // The arrays of WorldAccess::get_arrays, concatenated.
@@ -118,8 +121,9 @@ struct TickOutputs {
 // Appends the start of the encoding of TickOutputs. The saved state, the masks of `selection` and
 // the world must follow it, so that the sender copies each only once.
 void write_tick_outputs(ByteWriter& writer, const Frame& frame, const ViewerMask& read_round_trips,
-                        std::size_t saved_state_size, const Selection& selection,
-                        const AiRequests& ai_requests, Duration duration);
+                        std::size_t saved_state_size, const std::optional<SavedStateDigest>& digest,
+                        const Selection& selection, const AiRequests& ai_requests,
+                        Duration duration);
 // Returns kInternal if `body` is malformed or exceeds a limit. `outputs.world` points into it.
 Status read_tick_outputs(ByteSpan body, TickOutputs& outputs);
 

@@ -93,6 +93,7 @@ Status GameServer::serve(const RunTickRequest& request) {
       (!request.skips_selection || simulation_->get_outputs().is_last)) {
     viewers = state_->seats.select_occupied_seats(frame_.tick);
   }
+  state_->header.state_hash = request.previous_state_hash;
   write_outputs(request.needs_saved_state, viewers, duration);
   simulation_->finish_tick();
   return {};
@@ -144,9 +145,16 @@ void GameServer::write_outputs(bool needs_saved_state, const ViewerMask& viewers
     // That buffer belongs to this thread, which may end before the response is sent.
     saved_state_.swap(simulation_->save_game());
   }
+  std::optional<SavedStateDigest> digest;
+  // The first checkpoint needs the bytes of tick 0.
+  if (const std::size_t size = saved_state_.size();
+      size > kMaxSavedStateBytes && state_->world.get_tick() > 0) {
+    digest = {size, state_->compute_hash(simulation_->get_outputs(), saved_state_)};
+    saved_state_.clear();
+  }
   ByteWriter writer(body_);
   write_tick_outputs(writer, simulation_->get_outputs(), simulation_->get_read_round_trips(),
-                     saved_state_.size(), selection_, state_->ai_requests, duration);
+                     saved_state_.size(), digest, selection_, state_->ai_requests, duration);
   parts_[2] = saved_state_;
   parts_[3] = selection_.masks;
   std::ranges::copy(WorldAccess::get_arrays(state_->world), parts_.begin() + 4);

@@ -187,12 +187,13 @@ Status Match::produce_frame(Frame& frame, TickOutputs& outputs,
       handle_step_end();
     }
     return commit_produced_frame(frame, outputs.frame, outputs.read_round_trips,
-                                 outputs.saved_state);
+                                 outputs.saved_state, outputs.digest);
   });
 }
 
 Status Match::commit_produced_frame(Frame& frame, const Frame& outputs,
-                                    const ViewerMask& read_round_trips, Bytes& saved_state) {
+                                    const ViewerMask& read_round_trips, Bytes& saved_state,
+                                    const std::optional<SavedStateDigest>& digest) {
   MatchState& state = parts_->state;
   std::erase_if(frame.round_trips, [&](const FrameRoundTrip& entry) {
     return !has_viewer(read_round_trips, entry.player);
@@ -207,7 +208,7 @@ Status Match::commit_produced_frame(Frame& frame, const Frame& outputs,
     frame.command_receipts[index].reply = outputs.command_receipts[index].reply;
   }
   frame.state_change = outputs.state_change;
-  TICKWIRE_RETURN_IF_ERROR(record_state(frame, saved_state));
+  TICKWIRE_RETURN_IF_ERROR(record_state(frame, saved_state, digest));
   std::size_t event_byte_count = state.events.get_total_bytes();
   for (std::size_t index = 0; index < frame.events.size(); ++index) {
     event_byte_count += EventLog::count_event_bytes(frame.get_event(index));
@@ -224,10 +225,12 @@ Status Match::commit_produced_frame(Frame& frame, const Frame& outputs,
   return {};
 }
 
-Status Match::record_state(Frame& frame, Bytes& saved_state) {
+Status Match::record_state(Frame& frame, Bytes& saved_state,
+                           const std::optional<SavedStateDigest>& digest) {
   MatchState& state = parts_->state;
   if (frame.kind != FrameKind::kInput) {
-    Status status = parts_->codec.record_change(saved_state, frame);
+    Status status = digest ? validate_saved_size(digest->size, frame.tick)
+                           : parts_->codec.record_change(saved_state, frame);
     if (status.is_ok()) {
       frame.state_hash = state.compute_state_frame_hash(frame);
     }
@@ -237,7 +240,7 @@ Status Match::record_state(Frame& frame, Bytes& saved_state) {
     frame.kind = FrameKind::kInput;
   }
   frame.state_change.clear();
-  frame.state_hash = state.hash_input_tick(frame, saved_state);
+  frame.state_hash = state.hash_input_tick(frame, saved_state, digest);
   return {};
 }
 
@@ -317,11 +320,12 @@ Status Match::simulate_frame(const Frame& frame, TickOutputs& outputs) {
         frame, [&](Frame& copy) { return parts_->codec.apply_outputs(copy, outputs); }));
     outputs.frame.tick = frame.tick;
     outputs.frame.term = frame.term;
-    return commit_simulated_frame(frame, outputs.frame, outputs.saved_state);
+    return commit_simulated_frame(frame, outputs.frame, outputs.saved_state, outputs.digest);
   });
 }
 
-Status Match::commit_simulated_frame(const Frame& frame, const Frame& outputs, Bytes& saved_state) {
+Status Match::commit_simulated_frame(const Frame& frame, const Frame& outputs, Bytes& saved_state,
+                                     const std::optional<SavedStateDigest>& digest) {
   MatchState& state = parts_->state;
   if (outputs.requested_level != frame.requested_level) {
     return make_error(StatusCode::kDataLoss,
@@ -331,7 +335,7 @@ Status Match::commit_simulated_frame(const Frame& frame, const Frame& outputs, B
     state.private_state.set_bytes(saved_state);
   }
   TICKWIRE_RETURN_IF_ERROR(MatchState::verify_hash(
-      frame, frame.kind == FrameKind::kInput ? state.hash_input_tick(outputs, saved_state)
+      frame, frame.kind == FrameKind::kInput ? state.hash_input_tick(outputs, saved_state, digest)
                                              : state.compute_state_frame_hash(outputs)));
   // The events of a version 1 frame lack the members of groups.
   state.append_events(outputs);
@@ -388,17 +392,25 @@ void Match::set_error(Status error) {
 
 bool Match::has_saved_state() const { return error_.is_ok() && parts_->state.has_saved_state; }
 
-std::size_t Match::get_last_saved_size() const {
-  return parts_->state.private_state.get_bytes().size();
-}
+std::size_t Match::get_last_saved_size() const { return parts_->state.private_state.get_size(); }
 
 void Match::set_saved_state(ByteSpan saved_state) {
   parts_->state.private_state.set_bytes(saved_state);
   parts_->state.has_saved_state = true;
 }
 
-Bytes Match::save_state_section() const {
-  return parts_->state.save_section(get_private_bytes()).join_parts();
+void Match::set_large_saved_state(SharedBytes saved_state) {
+  parts_->state.private_state.set_large_bytes(std::move(saved_state));
+  parts_->state.has_saved_state = true;
+}
+
+SharedBytes Match::take_stale_saved_state() {
+  MatchState& state = parts_->state;
+  return state.has_saved_state ? nullptr : state.private_state.take_large_bytes();
+}
+
+StateSection Match::save_state_section() const {
+  return parts_->state.save_section(get_private_bytes());
 }
 
 void Match::set_game_traits(MatchSetup setup) { parts_->simulation.replace_game(std::move(setup)); }

@@ -81,7 +81,11 @@ class Match {
   // The size of the latest output of Game::save, which may be of an earlier tick.
   [[nodiscard]] std::size_t get_last_saved_size() const;
   void set_saved_state(ByteSpan saved_state);
-  [[nodiscard]] Bytes save_state_section() const;
+  // The same without a copy, for more than kMaxSavedStateBytes.
+  void set_large_saved_state(SharedBytes saved_state);
+  // Returns such a state once it is of an earlier tick, so that another thread can free it.
+  [[nodiscard]] SharedBytes take_stale_saved_state();
+  [[nodiscard]] StateSection save_state_section() const;
   // Takes the relevance rule and the determinism of `setup`, which has no game.
   void set_game_traits(MatchSetup setup);
 
@@ -160,9 +164,12 @@ class Match {
   // These three commit a tick whose world is sealed. They overwrite `saved_state`.
   Status commit_start(const Frame& outputs, Bytes& saved_state);
   Status commit_produced_frame(Frame& frame, const Frame& outputs,
-                               const ViewerMask& read_round_trips, Bytes& saved_state);
-  Status commit_simulated_frame(const Frame& frame, const Frame& outputs, Bytes& saved_state);
-  Status record_state(Frame& frame, Bytes& saved_state);
+                               const ViewerMask& read_round_trips, Bytes& saved_state,
+                               const std::optional<SavedStateDigest>& digest = {});
+  Status commit_simulated_frame(const Frame& frame, const Frame& outputs, Bytes& saved_state,
+                                const std::optional<SavedStateDigest>& digest = {});
+  Status record_state(Frame& frame, Bytes& saved_state,
+                      const std::optional<SavedStateDigest>& digest);
   // Runs `step` on a copy of `frame`, and returns kDataLoss if it removes a part of that.
   template <class Step>
   Status repeat_frame(const Frame& frame, Step step);

@@ -29,7 +29,15 @@ StateSection MatchState::save_section(ByteSpan private_bytes) const {
   WorldAccess::save(world, prefix_writer);
   seats.save(prefix_writer);
   ByteWriter suffix_writer(section.suffix);
-  write_values(suffix_writer, random.get_state(), next_private_hash_tick, private_bytes);
+  write_values(suffix_writer, random.get_state(), next_private_hash_tick);
+  if (const SharedBytes& large_state = private_state.get_large_bytes();
+      large_state && large_state->data() == private_bytes.data()) {
+    suffix_writer.write_varint(large_state->size());
+    section.large_state = large_state;
+    section.large_state_offset = section.suffix.size();
+  } else {
+    write_values(suffix_writer, private_bytes);
+  }
   // Each optional part needs those before it.
   const bool has_levels = levels != LevelState() || !seats.get_reservations().empty();
   if (commands.has_applied_command() || !seats.get_kicks().empty() || has_levels) {
@@ -102,17 +110,23 @@ std::uint64_t MatchState::compute_state_frame_hash(const Frame& frame) const {
   return compute_hash(frame, hash_input);
 }
 
-std::uint64_t MatchState::hash_input_tick(const Frame& frame, Bytes& saved_state) {
-  has_saved_state = is_private_hash_due(world.get_tick());
-  if (has_saved_state) {
+std::uint64_t MatchState::hash_input_tick(const Frame& frame, Bytes& saved_state,
+                                          const std::optional<SavedStateDigest>& digest) {
+  const bool is_due = is_private_hash_due(world.get_tick());
+  has_saved_state = is_due && !digest;
+  if (digest) {
+    private_state.set_large_size(digest->size);
+  } else if (is_due) {
     private_state.set_bytes(saved_state);
-    next_private_hash_tick =
-        world.get_tick() + std::min(1 + saved_state.size() / kPrivateHashBytesPerTick,
-                                    static_cast<std::size_t>(header.spec.tick_rate));
-  } else {
-    saved_state.clear();
   }
-  return compute_hash(frame, saved_state);
+  if (!is_due) {
+    saved_state.clear();
+    return compute_hash(frame, saved_state);
+  }
+  next_private_hash_tick =
+      world.get_tick() + std::min(1 + private_state.get_size() / kPrivateHashBytesPerTick,
+                                  static_cast<std::size_t>(header.spec.tick_rate));
+  return digest ? digest->state_hash : compute_hash(frame, saved_state);
 }
 
 Status MatchState::verify_hash(const Frame& frame, std::uint64_t state_hash) {

@@ -29,8 +29,9 @@ struct MatchState {
   // True if the hash of `tick` as an input frame covers the output of Game::save.
   [[nodiscard]] bool is_private_hash_due(Tick tick) const { return tick >= next_private_hash_tick; }
   // Returns the state hash of the sealed tick as an input frame. `saved_state` is the output of
-  // Game::save if `is_private_hash_due`, and is overwritten.
-  std::uint64_t hash_input_tick(const Frame& frame, Bytes& saved_state);
+  // Game::save if `is_private_hash_due`, and is overwritten. A `digest` takes its place.
+  std::uint64_t hash_input_tick(const Frame& frame, Bytes& saved_state,
+                                const std::optional<SavedStateDigest>& digest = {});
   // Returns kDataLoss unless `state_hash` is that of `frame`.
   [[nodiscard]] static Status verify_hash(const Frame& frame, std::uint64_t state_hash);
 

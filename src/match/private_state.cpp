@@ -59,9 +59,27 @@ void transpose_planes(ByteSpan source, Bytes& destination) {
 
 }  // namespace
 
+void PrivateState::set_bytes(ByteSpan bytes) {
+  if (bytes.size() > kMaxSavedStateBytes) {
+    set_large_bytes(std::make_shared<Bytes>(bytes.begin(), bytes.end()));
+    return;
+  }
+  bytes_.assign(bytes.begin(), bytes.end());
+  large_bytes_.reset();
+  large_size_.reset();
+  hash_.reset();
+}
+
+void PrivateState::set_large_bytes(SharedBytes bytes) {
+  bytes_.clear();
+  large_size_ = bytes->size();
+  large_bytes_ = std::move(bytes);
+  hash_.reset();
+}
+
 std::uint64_t PrivateState::compute_hash() const {
   if (!hash_) {
-    hash_ = XXH3_64bits(bytes_.data(), bytes_.size());
+    hash_ = XXH3_64bits(get_bytes().data(), get_bytes().size());
   }
   return *hash_;
 }

@@ -3,6 +3,7 @@
 
 #include "common/error.h"
 #include "match/game_server.h"
+#include "node/diverging_game.h"
 #include "support/scripted_match.h"
 #include "test_support/fault_commands.h"
 
@@ -13,7 +14,8 @@ using testing::HasSubstr;
 
 class GameProtocolTest : public testing::TestWithParam<FrameKind> {
  protected:
-  GameProtocolTest() {
+  explicit GameProtocolTest(GameDefinition definition = make_test_game())
+      : game(std::move(definition)) {
     spec.allows_fault_injection = true;
     reference.emplace(game, spec);
     reference->set_frame_kind(GetParam());
@@ -41,7 +43,10 @@ class GameProtocolTest : public testing::TestWithParam<FrameKind> {
     match->prepare_frame(frame);
     Bytes bytes;
     encode_frame(frame, bytes);
-    return call_game(RunTickRequest{bytes, /*is_primary=*/true, match->needs_saved_state(frame)});
+    return call_game(RunTickRequest{.frame = bytes,
+                                    .is_primary = true,
+                                    .needs_saved_state = match->needs_saved_state(frame),
+                                    .previous_state_hash = match->get_state_hash()});
   }
 
   // Runs the reference's next tick, and returns its frame without the outputs.
@@ -62,7 +67,7 @@ class GameProtocolTest : public testing::TestWithParam<FrameKind> {
     EXPECT_EQ(*match->save_checkpoint(), *reference->get_match().save_checkpoint());
   }
 
-  GameDefinition game = make_test_game();
+  GameDefinition game;
   MatchSpec spec = make_test_spec();
   std::optional<ScriptedMatch> reference;
   std::atomic<PlayerIndex> executing_player = kNoPlayer;
@@ -89,7 +94,7 @@ TEST_P(GameProtocolTest, RestoredInstanceContinuesTheMatch) {
   expect_equal_ticks(50);
   server.emplace(game, executing_player);
   ASSERT_TRUE(call_game(LoadGameRequest{spec}).is_ok());
-  const Bytes section = match->save_state_section();
+  const Bytes section = match->save_state_section().join_parts();
   ASSERT_TRUE(call_game(RestoreGameRequest{match->get_tick(), section, true}).is_ok());
   expect_equal_ticks(200);
 }
@@ -156,6 +161,31 @@ TEST_P(GameProtocolTest, CorruptResponseIsRefusedOrGivesAValidFrame) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FrameKinds, GameProtocolTest,
+                         testing::Values(FrameKind::kInput, FrameKind::kState));
+
+class LargeSaveProtocolTest : public GameProtocolTest {
+ protected:
+  LargeSaveProtocolTest() : GameProtocolTest(make_test_game<LargeSaveGame>()) {}
+};
+
+TEST_P(LargeSaveProtocolTest, TickOutputsLackTheSavedBytesButGiveTheSameFrames) {
+  for (int index = 0; index < 2 * spec.tick_rate; ++index) {
+    reference->get_next_frame().backend_commands = {"emit"};
+    Frame frame = run_reference_tick();
+    const Bytes body = *run_game_tick(frame);
+    ASSERT_LT(body.size(), kMaxSavedStateBytes);
+    ASSERT_TRUE(read_tick_outputs(body, outputs).is_ok());
+    ASSERT_TRUE(match->produce_frame(frame, outputs).is_ok());
+    ASSERT_EQ(frame, reference->get_last_frame());
+  }
+  ASSERT_FALSE(match->has_saved_state());
+  const auto saved_state = std::make_shared<const Bytes>(*call_game(SaveGameRequest{}));
+  match->set_large_saved_state(saved_state);
+  EXPECT_EQ(match->save_state_section().large_state, saved_state);
+  EXPECT_EQ(*match->save_checkpoint(), *reference->get_match().save_checkpoint());
+}
+
+INSTANTIATE_TEST_SUITE_P(FrameKinds, LargeSaveProtocolTest,
                          testing::Values(FrameKind::kInput, FrameKind::kState));
 
 }  // namespace

@@ -218,6 +218,18 @@ TEST_F(GameRecoveryTest, CrashOfAStandbyDoesNotMakeALargeGameSaveInEveryTick) {
   EXPECT_LT(save_count, 10);
 }
 
+TEST_F(GameRecoveryTest, NewStandbysOfAGameWithALargeSaveCanTakeOver) {
+  control.save_padding_bytes = 2 * kMaxSavedStateBytes;
+  start_playing({.cluster = {.node_count = 6}});
+  for (const ReplicaEndpoint& standby : get_config().standbys) {
+    get_node(standby).kill();
+    cluster->run_for(2s);
+  }
+  EXPECT_TRUE(kill_primary_and_wait_for_view());
+  cluster->run_for(2s);
+  EXPECT_EQ(count_events(NodeEventKind::kStandbyDiverged), 0);
+}
+
 TEST_F(GameRecoveryTest, FailoverAfterAChangeToStateFramesWaitsForNoLevel) {
   start_playing();
   change_level("harbour");

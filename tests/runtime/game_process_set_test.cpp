@@ -48,6 +48,19 @@ class GameProcessSetTest : public testing::Test {
   std::optional<GameProcessSet> games;
 };
 
+TEST_F(GameProcessSetTest, SharedBufferHoldsTheMessagesAndOutlivesTheProcess) {
+  start_server([] {});
+  std::unique_ptr<GameProcess> process = start_load();
+  ASSERT_TRUE(wait_for_response(*process).is_ok());
+  const std::shared_ptr<std::byte> buffer = process->share_message_buffer();
+  const Bytes request = serialize(GameRequest(HeartbeatRequest{}));
+  std::ranges::copy(request, buffer.get());
+  process->send_request({buffer.get(), request.size()}, /*is_awaited=*/false);
+  const ByteSpan response = *process->poll_response(kTestTimeout).value();
+  process.reset();
+  EXPECT_EQ(Bytes(response.begin(), response.end()), serialize(GameResponseHeader{}));
+}
+
 TEST_F(GameProcessSetTest, ReportsTheWaitOfLoadsThatShareACore) {
   start_server([core = sched_getcpu()] {
     set_allowed_cores(std::vector{core});

@@ -82,6 +82,21 @@ TEST_F(JournalThreadTest, UrgentRecordCommitsEarlierOnesAndWakesOnlyItsWorker) {
   EXPECT_FALSE(wait_for_notification(1, 10ms));
 }
 
+TEST_F(JournalThreadTest, LargeRecordIsJoinedAndKeepsItsPosition) {
+  const Bytes record = serialize(JournalRecord{1, ReplicaCloseRecord{.reason = "the second"}});
+  const auto middle = record.end() - 6;
+  append_record(0, false, "the first");
+  journal->get_queue(0).append_large_record(Bytes(record.begin(), middle),
+                                            Bytes(middle, record.end()));
+  append_record(0, true, "the third");
+
+  ASSERT_TRUE(wait_until([&] { return get_progress(0).durable_record_count == 3; }));
+  const std::string segment = read_segment(1);
+  ASSERT_NE(segment.find("the third"), std::string::npos);
+  EXPECT_LT(segment.find("the first"), segment.find("the second"));
+  EXPECT_LT(segment.find("the second"), segment.find("the third"));
+}
+
 TEST_F(JournalThreadTest, RecordsThatAreNotUrgentBecomeDurableToo) {
   append_record(1, false);
 

@@ -32,20 +32,72 @@ GameInstance::GameInstance(WorkerContext& context, std::string match_id)
   };
 }
 
-GameInstance::~GameInstance() { context_.game_handlers.erase(id_); }
+GameInstance::~GameInstance() {
+  context_.game_handlers.erase(id_);
+  end_process();
+}
 
-void GameInstance::send_request(const GameRequest& request, bool is_awaited) {
-  check(!pending_ && !response_, "the game has an unanswered request");
+// The time to unmap the buffer grows with the pages that its messages have touched.
+void GameInstance::end_process() {
+  encode_handle_.reset();
+  process_.reset();
+  if (large_buffer_) {
+    context_.background.destroy(std::move(large_buffer_));
+  }
+}
+
+std::shared_ptr<std::byte> GameInstance::share_message_buffer() {
+  large_buffer_ = process_->share_message_buffer();
+  return large_buffer_;
+}
+
+ByteSpan GameInstance::encode_request(const GameRequest& request) {
   Bytes& bytes = context_.scratch.game_request;
   bytes.clear();
   ByteWriter writer(bytes);
   write_values(writer, request);
-  process_->send_request(bytes, is_awaited);
+  return bytes;
+}
+
+void GameInstance::send_request(ByteSpan request, bool is_awaited) {
+  check(!pending_ && !response_, "the game has an unanswered request");
+  process_->send_request(request, is_awaited);
   is_awaiting_response_ = true;
   concurrent_time_ = {};
 }
 
 void GameInstance::start_slow_request(const GameRequest& request) {
+  send_slow_request(encode_request(request));
+}
+
+void GameInstance::start_restore_request(Tick tick, StateSection section,
+                                         bool requires_equal_bytes) {
+  if (!process_ || section.count_bytes() <= kMaxSavedStateBytes) {
+    start_slow_request(RestoreGameRequest{tick, section.join_parts(), requires_equal_bytes});
+    return;
+  }
+  const auto fits_buffer = [](const auto& buffer, const Bytes& request) {
+    return buffer && request.size() <= kMaxGameMessageBytes;
+  };
+  encode_handle_ = context_.background.submit(
+      BackgroundWork::kCheckpoint,
+      [=, section = std::move(section), buffer = share_message_buffer()] {
+        Bytes request = serialize(
+            GameRequest(RestoreGameRequest{tick, section.join_parts(), requires_equal_bytes}));
+        if (fits_buffer(buffer, request)) {
+          std::ranges::copy(request, buffer.get());
+        }
+        return request;
+      },
+      [this, fits_buffer](Bytes request) {
+        send_slow_request(fits_buffer(large_buffer_, request)
+                              ? ByteSpan(large_buffer_.get(), request.size())
+                              : ByteSpan(request));
+        context_.background.destroy(std::move(request));
+      });
+}
+
+void GameInstance::send_slow_request(ByteSpan request) {
   if (process_) {
     send_request(request, /*is_awaited=*/false);
     pending_ = std::make_shared<PendingRequest>(PendingRequest{context_.get_now()});
@@ -59,7 +111,7 @@ void GameInstance::start_request(const GameRequest& request) {
   if (!process_) {
     return;
   }
-  send_request(request, /*is_awaited=*/true);
+  send_request(encode_request(request), /*is_awaited=*/true);
   if (!poll_process(context_.options.max_game_wait)) {
     pending_ = std::make_shared<PendingRequest>(
         PendingRequest{context_.get_now(), process_->read_cpu_time()});
@@ -97,7 +149,7 @@ void GameInstance::record_crash(Status cause) {
   crash_player_ = process_->get_executing_player();
   pending_.reset();
   response_.reset();
-  process_.reset();
+  end_process();
 }
 
 void GameInstance::schedule_check(Duration delay, std::function<void()> check) {

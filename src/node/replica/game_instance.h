@@ -3,6 +3,7 @@
 #pragma once
 
 #include "match/game_protocol.h"
+#include "match/state_section.h"
 #include "node/replica/level_loads.h"
 #include "node/services/worker_context.h"
 
@@ -25,12 +26,16 @@ class GameInstance {
   // for at most WorkerOptions::max_game_wait.
   void start_slow_request(const GameRequest& request);
   void start_request(const GameRequest& request);
+  // A slow request. A large `section` is encoded on another thread.
+  void start_restore_request(Tick tick, StateSection section, bool requires_equal_bytes);
   // Starts the request of LevelLoads::make_request, which is slow if it waits.
   void start_level_request(const LevelState& levels, Tick tick);
   [[nodiscard]] bool has_response() const { return response_.has_value(); }
   // Returns the body, valid until the next request, or the game's error. Reports the game's log
   // messages as events of `term`.
   Result<ByteSpan> take_response(Term term);
+  // Keeps that body valid for another thread, even after this instance's end.
+  [[nodiscard]] std::shared_ptr<std::byte> share_message_buffer();
   // The CPU time that the game has used for its last request while the worker was not waiting for
   // it.
   [[nodiscard]] Duration get_concurrent_time() const { return concurrent_time_; }
@@ -53,7 +58,9 @@ class GameInstance {
     Duration player_start{};  // The request's duration at the first check with that player.
   };
 
-  void send_request(const GameRequest& request, bool is_awaited);
+  ByteSpan encode_request(const GameRequest& request);
+  void send_request(ByteSpan request, bool is_awaited);
+  void send_slow_request(ByteSpan request);
   // Returns true if it has recorded a response or a crash.
   bool poll_process(Duration max_wait);
   void record_crash(Status cause);
@@ -62,11 +69,14 @@ class GameInstance {
   void check_load_timeout();
   void check_tick_timeout(Duration elapsed);
   void notify_owner() const;
+  void end_process();
 
   WorkerContext& context_;
   std::string match_id_;
   std::uint64_t id_;
-  std::unique_ptr<GameProcess> process_;  // Null after a crash.
+  std::unique_ptr<GameProcess> process_;     // Null after a crash.
+  std::shared_ptr<std::byte> large_buffer_;  // The process's, once it has held a large message.
+  BackgroundHandle encode_handle_;
   std::shared_ptr<PendingRequest>
       pending_;  // Set while its timers run, which hold a weak reference.
   bool is_awaiting_response_ = false;

@@ -88,10 +88,10 @@ void GameLoader::start_match(StartCallback callback) {
 }
 
 void GameLoader::create_match(ByteSpan outputs, StartCallback callback) {
-  auto create = [&game = context_.game, spec = spec_, traits = instance_->traits,
-                 body = Bytes(outputs.begin(), outputs.end())]() -> Result<LoadedMatch> {
+  auto create = [&game = context_.game, spec = spec_, traits = instance_->traits, outputs,
+                 buffer = instance_->share_message_buffer()]() -> Result<LoadedMatch> {
     TickOutputs decoded;
-    TICKWIRE_RETURN_IF_ERROR(read_tick_outputs(body, decoded));
+    TICKWIRE_RETURN_IF_ERROR(read_tick_outputs(outputs, decoded));
     Result<std::unique_ptr<Match>> match =
         Match::create(game, spec, traits.to_setup(make_whole_world_rule()), decoded);
     TICKWIRE_RETURN_IF_ERROR(match);

@@ -123,7 +123,7 @@ void HostedMatch::load_initial_checkpoint(Bytes checkpoint, Tick tick) {
 void HostedMatch::start_active_stage(LoadedMatch loaded,
                                      std::unique_ptr<GameInstance> started_game) {
   runner_ = std::make_unique<MatchRunner>(worker_, services_.gateway, id_, std::move(loaded.match),
-                                          loaded.checkpoint, context_.poll_replica);
+                                          std::move(loaded.checkpoint), context_.poll_replica);
   if (started_game) {
     runner_->get_game().set_instance(std::move(started_game), /*is_started=*/true);
   }

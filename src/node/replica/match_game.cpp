@@ -34,9 +34,14 @@ void MatchGame::set_instance(std::unique_ptr<GameInstance> instance, bool is_sta
 
 void MatchGame::discard_used_instance() {
   if (!is_unused_) {
-    instance_.reset();
-    call_ = Call::kNone;
+    end_instance();
   }
+}
+
+void MatchGame::end_instance() {
+  instance_.reset();
+  copy_handle_.reset();
+  call_ = Call::kNone;
 }
 
 std::optional<GameCrashReport> MatchGame::poll() {
@@ -46,11 +51,12 @@ std::optional<GameCrashReport> MatchGame::poll() {
   if (!instance_->get_crash().is_ok()) {
     GameCrashReport report{instance_->get_crash(),
                            is_tick_started() ? instance_->get_crash_player() : kNoPlayer};
-    instance_.reset();
-    call_ = Call::kNone;
+    end_instance();
     return report;
   }
-  if (!is_tick_started() && instance_->has_response()) {
+  if (call_ == Call::kCopied) {
+    call_ = Call::kNone;
+  } else if (!is_tick_started() && instance_->has_response()) {
     const Call call = std::exchange(call_, Call::kNone);
     const Result<ByteSpan> body = instance_->take_response(match_.get_term());
     if (Status status = body.is_ok() ? handle_response(call, *body) : body.get_status();
@@ -61,17 +67,36 @@ std::optional<GameCrashReport> MatchGame::poll() {
   // Another instance, or another node, may be able to load it.
   if (lacks_level() && !is_busy()) {
     if (const auto outcome = find_level_outcome(get_required_level())) {
-      instance_.reset();
+      end_instance();
       return GameCrashReport{{StatusCode::kInternal, *outcome}};
     }
   }
   return std::nullopt;
 }
 
+void MatchGame::handle_saved_state(ByteSpan saved_state) {
+  if (saved_state.size() <= kMaxSavedStateBytes) {
+    needs_saved_state_ = false;
+    match_.set_saved_state(saved_state);
+    return;
+  }
+  call_ = Call::kSave;
+  copy_handle_ = context_.background.submit(
+      BackgroundWork::kCheckpoint,
+      [saved_state, buffer = instance_->share_message_buffer()] {
+        return std::make_shared<const Bytes>(saved_state.begin(), saved_state.end());
+      },
+      [this](SharedBytes copy) {
+        needs_saved_state_ = false;
+        match_.set_large_saved_state(std::move(copy));
+        call_ = Call::kCopied;
+        std::function{handle_activity_}();  // It may destroy this object.
+      });
+}
+
 Status MatchGame::handle_response(Call call, ByteSpan body) {
   if (call == Call::kSave) {
-    needs_saved_state_ = false;
-    match_.set_saved_state(body);
+    handle_saved_state(body);
   } else if (call == Call::kLevel) {
     return instance_->level_loads.handle_response(body);
   } else if (call == Call::kHeartbeat) {
@@ -125,9 +150,8 @@ void MatchGame::start_restore(bool requires_equal_bytes) {
   is_unused_ = false;
   call_ = Call::kRestore;
   restore_start_time_ = context_.get_now();
-  const Bytes section = match_.save_state_section();
-  instance_->start_slow_request(
-      RestoreGameRequest{match_.get_tick(), section, requires_equal_bytes});
+  instance_->start_restore_request(match_.get_tick(), match_.save_state_section(),
+                                   requires_equal_bytes);
 }
 
 bool MatchGame::is_restore_overdue() const {
@@ -186,7 +210,8 @@ void MatchGame::start_request() {
   }
 }
 
-void MatchGame::start_tick(const RunTickRequest& request) {
+void MatchGame::start_tick(RunTickRequest request) {
+  request.previous_state_hash = match_.get_state_hash();
   call_ = Call::kTick;
   required_level_.name.clear();
   skips_selection_ = request.skips_selection;
@@ -216,6 +241,9 @@ Status MatchGame::finish_tick(const std::function<Status(TickOutputs&)>& step) {
     relevance_->set_newest(match_.get_tick(), outputs.selection);
   }
   needs_saved_state_ &= !match_.has_saved_state();
+  if (SharedBytes saved_state = match_.take_stale_saved_state()) {
+    context_.background.destroy(std::move(saved_state));
+  }
   return status;
 }
 

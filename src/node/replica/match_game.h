@@ -53,7 +53,7 @@ class MatchGame {
   bool require_requested_level();
 
   // Requires `is_ready`.
-  void start_tick(const RunTickRequest& request);
+  void start_tick(RunTickRequest request);
   [[nodiscard]] bool is_tick_started() const { return call_ == Call::kTick; }
   [[nodiscard]] bool has_tick_outputs() const {
     return is_tick_started() && instance_->has_response();
@@ -87,6 +87,7 @@ class MatchGame {
     kNone,
     kRestore,
     kSave,
+    kCopied,  // Ends a kSave in the next `poll`.
     kSelect,
     kLevel,
     kHeartbeat,
@@ -95,6 +96,8 @@ class MatchGame {
   };
 
   Status handle_response(Call call, ByteSpan body);
+  void handle_saved_state(ByteSpan saved_state);
+  void end_instance();
   void start_level_request();
   // The level that the restore or the next tick would pass to Game::set_level, or a null id.
   [[nodiscard]] const LevelId& get_required_level() const {
@@ -122,6 +125,7 @@ class MatchGame {
   TimePoint heartbeat_time_ = kNever;  // When the next one is due, if the instance is unused.
   TimePoint heartbeat_response_time_ = TimePoint::min();
   bool needs_saved_state_ = false;
+  BackgroundHandle copy_handle_;  // Of a large saved state. The call lasts until it is copied.
   std::shared_ptr<RemoteRelevance> relevance_ = std::make_shared<RemoteRelevance>();
   // The next world whose masks are requested. It is rewound until `oldest_baseline_`.
   std::optional<World> baseline_world_;

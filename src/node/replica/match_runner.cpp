@@ -18,7 +18,7 @@ bool is_match_unused(const Match& match, Tick tick) {
 }
 
 MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, ReplicaId replica_id,
-                         std::unique_ptr<Match> match, ByteSpan checkpoint,
+                         std::unique_ptr<Match> match, Bytes checkpoint,
                          std::function<void()> handle_game_activity)
     : context_(context),
       match_(match.release(), {&context.background}),
@@ -27,7 +27,7 @@ MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, Replica
       events_(context, replica_id, *match_),
       journal_(context, replica_id),
       tick_(match_->get_tick()) {
-  journal_.append_start(checkpoint, tick_, !events_.has_history());
+  journal_.append_start(std::move(checkpoint), tick_, !events_.has_history());
   if (match_->get_spec().broadcast) {
     broadcast_ = std::make_shared<BroadcastPublisher>(context, *match_);
   }
@@ -138,7 +138,8 @@ Status MatchRunner::finish_frame(Term term) {
   Duration game_time{};
   Status status = game_.finish_tick([&](TickOutputs& outputs) {
     game_time = outputs.duration;
-    const bool is_saved_state_unhashed = !match_->needs_saved_state(frame) && retains_saved_state();
+    const bool is_saved_state_unhashed =
+        !match_->needs_saved_state(frame) && retains_saved_state() && !outputs.digest;
     const Bytes saved_state =
         is_saved_state_unhashed ? std::exchange(outputs.saved_state, {}) : Bytes();
     TICKWIRE_RETURN_IF_ERROR(

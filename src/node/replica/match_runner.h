@@ -24,7 +24,7 @@ class MatchRunner {
  public:
   // Journals `checkpoint`, which is the state of `match`. See MatchGame for `handle_game_activity`.
   MatchRunner(WorkerContext& context, ClientGateway& gateway, ReplicaId replica_id,
-              std::unique_ptr<Match> match, ByteSpan checkpoint,
+              std::unique_ptr<Match> match, Bytes checkpoint,
               std::function<void()> handle_game_activity);
 
   // The primary's tick. The first gathers the next frame, or takes the one that a crash has

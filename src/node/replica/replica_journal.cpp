@@ -17,11 +17,16 @@ std::uint64_t ReplicaJournal::append_record(decltype(JournalRecord::body) body, 
   return context_.append_journal_record(buffer, is_urgent);
 }
 
-void ReplicaJournal::append_start(ByteSpan checkpoint, Tick tick, bool lacks_history) {
+void ReplicaJournal::append_start(Bytes checkpoint, Tick tick, bool lacks_history) {
   lacks_history_ = lacks_history;
   last_tick_ = tick;
-  const ReplicaStartRecord record{context_.io.get_wall_time(), checkpoint};
-  pending_ticks_.push_back({append_record(record, true), tick});
+  // The record ends with the checkpoint, so the last byte of one without it is the size 0.
+  Bytes& prefix = context_.scratch.record;
+  encode_record({replica_id_, ReplicaStartRecord{context_.io.get_wall_time(), {}}}, prefix);
+  prefix.pop_back();
+  ByteWriter(prefix).write_varint(checkpoint.size());
+  pending_ticks_.push_back(
+      {context_.append_large_journal_record(prefix, std::move(checkpoint)), tick});
 }
 
 void ReplicaJournal::append_history(const EventHistoryRecord& record, bool is_last) {

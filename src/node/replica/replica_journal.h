@@ -15,7 +15,7 @@ class ReplicaJournal {
       : context_(context), replica_id_(replica_id) {}
 
   // `checkpoint` is the state at `tick`. The other functions require this call.
-  void append_start(ByteSpan checkpoint, Tick tick, bool lacks_history);
+  void append_start(Bytes checkpoint, Tick tick, bool lacks_history);
   void append_history(const EventHistoryRecord& record, bool is_last);
   [[nodiscard]] std::size_t count_undurable_history_records() const {
     return undurable_history_records_.size();

@@ -2,6 +2,7 @@
 // the simulator runs the game in its own.
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "tickwire/status.h"
@@ -25,6 +26,11 @@ class GameProcess {
   // For a request of the backend, it is that request's make_crash_key. It is the make_suspect_key
   // of either if another thread, SIGKILL or the memory limit has ended the process.
   [[nodiscard]] virtual PlayerIndex get_executing_player() const = 0;
+
+  // Returns the kMaxGameMessageBytes that hold each request and response, or null if there is no
+  // such memory. They stay valid after the process's end, so another thread may use them while no
+  // request is unanswered. `send_request` does not copy a request that starts there.
+  [[nodiscard]] virtual std::shared_ptr<std::byte> share_message_buffer() { return nullptr; }
 
   // Leaves the game about a tenth of a busy core until it has answered.
   virtual void lower_priority() {}

@@ -27,6 +27,11 @@ struct WorkerContext : ServiceContext {
     commit_pacer.add_record(record.size(), is_urgent);
     return ++journal_record_count;
   }
+  std::uint64_t append_large_journal_record(ByteSpan prefix, Bytes body) {
+    commit_pacer.add_record(prefix.size() + body.size(), /*is_urgent=*/true);
+    io.append_large_journal_record(prefix, std::move(body));
+    return ++journal_record_count;
+  }
 
   std::uint64_t schema_hash;
   std::uint64_t client_schema_hash;

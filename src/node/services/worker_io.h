@@ -49,6 +49,12 @@ class WorkerIo : public ServiceIo {
   // Appends one encoded record to the node's journal. Answered through
   // Worker::handle_journal_progress, without delay after its fsync if `is_urgent`.
   virtual void append_journal_record(ByteSpan record, bool is_urgent) = 0;
+  // Appends the urgent record that consists of `prefix` and `body`. The runtime copies only
+  // `prefix` on the worker's thread.
+  virtual void append_large_journal_record(ByteSpan prefix, Bytes body) {
+    body.insert(body.begin(), prefix.begin(), prefix.end());
+    append_journal_record(body, /*is_urgent=*/true);
+  }
   // Starts the fsync of the appended records now, instead of within kBackgroundCommitInterval.
   virtual void start_journal_commit() = 0;
   // Runs `task` on another thread, concurrently with all others. Answered through

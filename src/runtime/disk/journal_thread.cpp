@@ -9,6 +9,14 @@ void JournalQueue::append_record(ByteSpan record, bool is_urgent) {
   });
 }
 
+void JournalQueue::append_large_record(ByteSpan prefix, Bytes body) {
+  batches_.produce([&](Batch& batch) {
+    ByteWriter(batch.records).write_sized_bytes(prefix);
+    batch.bodies[batch.records.size()] = std::move(body);
+    batch.has_urgent_record = true;
+  });
+}
+
 JournalThread::JournalThread(std::unique_ptr<JournalWriter> writer, JournalGuard& guard,
                              std::size_t worker_count, Observer observer)
     : writer_(std::move(writer)), guard_(guard), observer_(std::move(observer)) {
@@ -58,7 +66,14 @@ void JournalThread::run_loop() {
 void JournalThread::collect_records(JournalQueue& queue) {
   JournalQueue::Batch& batch = queue.batches_.swap_buffers();
   for (ByteReader reader(batch.records); !reader.is_complete(); ++queue.appended_count_) {
-    writer_->append(reader.read_sized_bytes());
+    const ByteSpan record = reader.read_sized_bytes();
+    if (auto entry = batch.bodies.extract(batch.records.size() - reader.get_remaining().size())) {
+      Bytes& body = entry.mapped();
+      body.insert(body.begin(), record.begin(), record.end());
+      writer_->append(body);
+    } else {
+      writer_->append(record);
+    }
   }
   batch.records.clear();
   queue.awaits_notification_ |= std::exchange(batch.has_urgent_record, false);

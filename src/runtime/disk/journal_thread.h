@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "journal/journal_writer.h"
 #include "node/worker/worker.h"
@@ -18,6 +19,8 @@ class JournalQueue {
   explicit JournalQueue(const WakeupEvent& journal_wakeup) : journal_wakeup_(journal_wakeup) {}
 
   void append_record(ByteSpan record, bool is_urgent);
+  // See WorkerIo::append_large_journal_record.
+  void append_large_record(ByteSpan prefix, Bytes body);
   void start_commit() const { journal_wakeup_.notify(); }
   // The journal is also unhealthy if a commit has been running for kMaxCommitTime at `now`, of
   // which there is no notification.
@@ -33,6 +36,7 @@ class JournalQueue {
   friend class JournalThread;
   struct Batch {
     Bytes records;
+    std::map<std::size_t, Bytes> bodies;  // By the offset in `records` at which their prefix ends.
     bool has_urgent_record = false;
   };
 

@@ -69,7 +69,9 @@ class GameProcessSet::Process final : public GameProcess {
                         kMaxGameMessageBytes);
       set_.failed_ids_.insert(id_);
     } else if (end_.is_ok()) {
-      std::copy_n(request.data(), request.size(), memory_->message.data());
+      if (request.data() != memory_->message.data()) {
+        std::copy_n(request.data(), request.size(), memory_->message.data());
+      }
       if (!is_awaited) {
         receiver_.start_listening(memory_->response_signal);
       } else if (memory_->request_signal.state == MessageSignal::kSleeping) {
@@ -110,6 +112,10 @@ class GameProcessSet::Process final : public GameProcess {
   [[nodiscard]] PlayerIndex get_executing_player() const override {
     const PlayerIndex player = memory_ ? memory_->executing_player.load() : kNoPlayer;
     return is_cause_unknown_ ? make_suspect_key(player) : player;
+  }
+
+  [[nodiscard]] std::shared_ptr<std::byte> share_message_buffer() override {
+    return memory_ ? std::shared_ptr<std::byte>(memory_, memory_->message.data()) : nullptr;
   }
 
   void lower_priority() override {
@@ -190,7 +196,7 @@ class GameProcessSet::Process final : public GameProcess {
   std::uint64_t id_;
   std::uint64_t memory_limit_bytes_;
   FileDescriptor socket_;
-  GameMemory::Mapping memory_;
+  std::shared_ptr<GameMemory> memory_;
   MessageReceiver receiver_;
   pid_t pid_ = 0;
   bool is_unanswered_ = false;

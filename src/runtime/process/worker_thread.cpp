@@ -35,6 +35,10 @@ void WorkerThread::append_journal_record(ByteSpan record, bool is_urgent) {
   journal_.append_record(record, is_urgent);
 }
 
+void WorkerThread::append_large_journal_record(ByteSpan prefix, Bytes body) {
+  journal_.append_large_record(prefix, std::move(body));
+}
+
 void WorkerThread::submit_background_task(std::uint64_t task_id, BackgroundWork kind,
                                           std::function<void()> task) {
   // The match's players may be waiting for the checkpoint of its only standby.

@@ -26,6 +26,7 @@ class WorkerThread final : public ServiceThread<Worker, WorkerIo> {
  private:
   DatagramSink& get_client_sink() override { return network_.get_client_sink(); }
   void append_journal_record(ByteSpan record, bool is_urgent) override;
+  void append_large_journal_record(ByteSpan prefix, Bytes body) override;
   void start_journal_commit() override { needs_journal_commit_ = true; }
   void submit_background_task(std::uint64_t task_id, BackgroundWork kind,
                               std::function<void()> task) override;
