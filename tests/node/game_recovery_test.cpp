@@ -1,12 +1,11 @@
-// Crashes, level changes and failovers of a game that cost its match more than they should.
+// Crashes, level changes and failovers of a game, and what they cost its match.
 #include "match/simulation.h"
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
 
-enum class GameCall : std::uint8_t { kApplyInput, kStep, kSave };
+enum class GameCall : std::uint8_t { kStep, kSave };
 
 // Shared by all instances of the game.
 struct GameControl {
@@ -23,11 +22,6 @@ struct GameControl {
 class ControlledGame : public TestGame {
  public:
   ControlledGame(const MatchInfo& info, GameControl& control) : TestGame(info), control_(control) {}
-
-  void apply_input(TickContext& context, InputContext& input) override {
-    inject_crash(GameCall::kApplyInput);
-    TestGame::apply_input(context, input);
-  }
 
   void handle_backend_command(TickContext& context, std::string_view command) override {
     EXPECT_TRUE(context.request_level(command));
@@ -72,11 +66,11 @@ class ControlledGame : public TestGame {
   Tick tick_ = 0;  // Of the last step.
 };
 
-class GameKnownIssueTest : public ClusterTest {
+class GameRecoveryTest : public ClusterTest {
  protected:
   static constexpr Duration kLoadTime = 3s;
 
-  ~GameKnownIssueTest() override {  // The games refer to `control`.
+  ~GameRecoveryTest() override {  // The games refer to `control`.
     players.clear();
     cluster.reset();
   }
@@ -132,8 +126,6 @@ class GameKnownIssueTest : public ClusterTest {
   MatchSpec spec = make_test_spec("m");
   bool is_deterministic = true;
 };
-
-using GameRecoveryTest = GameKnownIssueTest;
 
 TEST_F(GameRecoveryTest, MatchWhoseReplicasHaveLostTheirGamesIsAbortedAfterItsPrimaryFails) {
   spec.standby_count = 1;
