@@ -97,6 +97,7 @@ TEST_F(SavedTickTest, UnresolvedMatchServesNoEventThatItReplacesAfterResuming) {
 
 TEST_F(SavedTickTest, AbortDuringAFailoverReturnsTheLastTickAndHasACompleteResult) {
   for (const Duration delay : {0ms, 50ms, 500ms}) {
+    players.clear();
     // Without a machine for a new standby, the takeover cannot finish before the abort.
     start_playing(/*node_count=*/2, /*witness_count=*/1);
     const int node_index = get_node_index(match.standbys[0]);
