@@ -7,6 +7,7 @@ const SILENCE_TIMEOUT_MS = 3000;
 const IDLE_TIMEOUT_MS = 6000;
 const MAX_BUFFERED_BYTES = 4096;
 const MAX_QUEUED_DATAGRAM_COUNT = 2048;
+const HIDDEN_FRAME_INTERVAL_MS = 100;
 
 /** @typedef {{address: Uint8Array, payload: Uint8Array}} Datagram The address is a tw_address. */
 /**
@@ -24,9 +25,15 @@ function formatAddress(address) {
 }
 
 export class Sockets {
-  /** @param {(host: string, port: number) => string} getUrl */
-  constructor(getUrl) {
+  /**
+   * @param {(host: string, port: number) => string} getUrl
+   * @param {() => void} runHiddenFrame Arriving messages call it while the page is hidden, because
+   *   such a page gets no frames, and a browser may run its timers only once a minute.
+   */
+  constructor(getUrl, runHiddenFrame) {
     this.getUrl = getUrl;
+    this.runHiddenFrame = runHiddenFrame;
+    this.frameTime = performance.now();
     /** @type {Map<string, Route>} */
     this.routes = new Map();
     /** @type {Datagram[]} */
@@ -58,6 +65,7 @@ export class Sockets {
    */
   receive(isStalled) {
     const now = performance.now();
+    this.frameTime = now;
     const isSilent = now - this.unansweredTime > SILENCE_TIMEOUT_MS;
     this.unansweredTime = isSilent ? Infinity : this.unansweredTime;
     for (const [url, route] of this.routes) {
@@ -91,6 +99,11 @@ export class Sockets {
       this.received.push({ address, payload: new Uint8Array(message.data) });
       if (this.received.length > MAX_QUEUED_DATAGRAM_COUNT) {
         this.received.shift();
+      }
+      const isHidden = typeof document !== "undefined" && document.hidden;
+      if (isHidden && performance.now() >= this.frameTime + HIDDEN_FRAME_INTERVAL_MS) {
+        this.frameTime = performance.now();
+        this.runHiddenFrame();
       }
     };
     this.routes.set(url, route);

@@ -23,6 +23,8 @@ export const World = Object.freeze({ view: 0, predicted: 1, smoothed: 2, frameFr
  * @property {(avatar: ObjectId, input: Int32Array, isResimulation: boolean) => void} [predictInput]
  *   The server's movement code. It reads World.predicted, and calls `writeNumber` and `spawn`.
  * @property {(id: ObjectId, type: number, kind: typeof CHANGE_KINDS[number]) => void} [handleViewChange]
+ * @property {() => void} [runHiddenFrame] Called up to 10 times per second while the page is hidden.
+ *   It must call `receive` and `send`, as the default does, and should also poll the events.
  */
 
 /** A player's or spectator's connection. A failed call throws an Error that names the cause. */
@@ -79,8 +81,15 @@ export class Client {
     this.inputFieldCount = module.viewOutputNumbers(1)[0];
     /** @private */
     this.objectIds = functions.tw_js_allocate(4 * MAX_OBJECT_COUNT);
+    const exchangeDatagrams = () => {
+      this.receive();
+      this.send();
+    };
     /** @private */
-    this.sockets = new Sockets(options.getUrl || ((host, port) => `ws://${host}:${port}/`));
+    this.sockets = new Sockets(
+      options.getUrl || ((host, port) => `ws://${host}:${port}/`),
+      options.runHiddenFrame || exchangeDatagrams,
+    );
     /** @private */
     this.startTime = performance.now();
     /** @private @type {unknown[]} */

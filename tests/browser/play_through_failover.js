@@ -103,6 +103,13 @@ async function useBinding() {
     client.receive();
     client.send();
   }
+  // Only the arriving messages drive the client of a hidden page.
+  const visibleViewCount = client.getStats().viewCount;
+  Object.defineProperty(document, "hidden", { value: true, configurable: true });
+  for (let attempt = 0; attempt < 600 && client.getStats().viewCount < visibleViewCount + 20; ++attempt) {
+    await new Promise((resolve) => setTimeout(resolve, 50));
+  }
+  delete document.hidden;
   const getError = (run) => Promise.resolve().then(run).then(() => "none", (error) => error.message);
   const { avatar } = client.getState();
   client.submitInput([-1, 1234, 0, 0, 0]);
@@ -112,6 +119,7 @@ async function useBinding() {
     predictedYaw: client.readNumbers(World.predicted, client.findField("player", "yaw"), [avatar])[0],
     name: new TextDecoder().decode(client.readBytes(World.view, client.findField("score_row", "name"), row)),
     hasAllChanges: `${[...objects].sort()}` === `${[...players].sort()}`,
+    playsWhileHidden: client.getStats().viewCount >= visibleViewCount + 20,
     undecodableCount: client.getStats().undecodableSnapshotCount,
     nameError: await getError(() => client.findField("player", "mana")),
     inputError: await getError(() => client.submitInput([1])),
@@ -143,6 +151,7 @@ async function runTest() {
     predictedYaw: 1234,
     name: "you",
     hasAllChanges: true,
+    playsWhileHidden: true,
     undecodableCount: 0,
     nameError: 'the schema has no field "player.mana"',
     inputError: "value_count (1) must equal the schema's input field count (5)",

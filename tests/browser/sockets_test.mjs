@@ -37,3 +37,27 @@ function countOpenedSockets(isStalled) {
 
 assert.deepEqual(countOpenedSockets(true), { 1: 2, 2: 1 });
 assert.deepEqual(countOpenedSockets(false), { 1: 1, 2: 1 });
+
+/** Returns the number of frames that 1 s of messages at 100 per second runs, without any timer. */
+function countHiddenFrames(isHidden) {
+  let socket;
+  let frameCount = 0;
+  globalThis.document = { hidden: isHidden };
+  globalThis.WebSocket = class {
+    static OPEN = 1;
+    constructor() {
+      socket = this;
+    }
+  };
+  performance.now = () => 0;
+  const sockets = new Sockets(String, () => ++frameCount);
+  sockets.send({ address: new Uint8Array(18), payload: new Uint8Array(48) });
+  for (let timeMs = 10; timeMs <= 1000; timeMs += 10) {
+    performance.now = () => timeMs;
+    socket.onmessage({ data: new ArrayBuffer(48) });
+  }
+  return frameCount;
+}
+
+assert.equal(countHiddenFrames(true), 10);
+assert.equal(countHiddenFrames(false), 0);

@@ -162,13 +162,15 @@ function drawFrame(client) {
 }
 
 async function play() {
+  /** @type {Client} */
   const client = await Client.connect({
     wasm: await WebAssembly.compileStreaming(request("tickwire.wasm")),
     schema: new Uint8Array(await (await request("arena.schema")).arrayBuffer()),
     token: await (await request("token", "POST")).text(),
+    runHiddenFrame: () => exchangeDatagrams(client),
   });
   listenToControls();
-  // A hidden tab gets no frames, but its timers keep the session alive.
+  // A hidden tab needs a timer while no datagram arrives.
   setInterval(() => document.hidden && exchangeDatagrams(client), 100);
   addEventListener("pagehide", () => client.disconnect());
   drawFrame(client);
