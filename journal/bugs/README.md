@@ -338,7 +338,11 @@
 - [A request that raced a manual deletion missed recovery mode](request-races-deletion.md)
 - [A deletion with a SQLite tool kept recovery mode on](sqlite-deletion-leaves-children.md)
 - [With over 64 snapshots in flight, chained snapshots were undecodable](long-chain-stale-baseline.md)
-- [Every transfer of a large view fails on a link with a short queue (partly open)](large-view-on-short-queue.md)
+- [Every transfer of a large view fails on a link with a short queue](large-view-on-short-queue.md)
+- [Behind a proxy, a slow link queued seconds of stale snapshots](proxy-queue.md)
+- [A hidden browser tab depended on timers to keep its seat](hidden-tab.md)
+- [A thin second path froze the view after a level load](thin-second-path.md)
+- [Open: a thin link resumes late after a failover](thin-link-after-failover.md)
 - [A client at 30 frames per second got 18 snapshots from a loaded worker](polling-delay-at-low-rate.md)
 - [A match's first saved state was read from freed memory](saved-state-of-an-ended-thread.md)
 - [A match whose replicas had all lost their game stayed running](lost-games-hang-match.md)

@@ -48,4 +48,29 @@ It now applies below 40% (`SendBudgetTest.LongTermRateFollowsADropToHalfGraduall
 | 450 kbit/s | 200 | | 121 | 123 |
 | A fast link | 400 | 71 | 191 | 192 |
 
-**Tests.** `LossyLinkThatBarelyCarriesTheChangesGetsViews` and `ThinLinkThatBecomesTooSlowGetsViews`, in `SnapshotPacingKnownIssueTest`.
+**Each change once.** Repeats do not fit such a link, so it now stays in the backlog, which starts from the acknowledged view and resends only
+a lost delta. The earlier attempt never left that mode, because a delta of one shard gives no burst rate. Each delta now has two shards, and its
+size predicts that of a normal snapshot. Simulated, with 200 seeds that were not tuned on, after a drop to 115 kbit/s:
+
+| Rate before the drop | Version | Seeds within 1,500 ms | Median of the largest age, ms | Worst age, s | Median time to 20 views/s after the link's recovery, s |
+| --- | --- | --- | --- | --- | --- |
+| 230 kbit/s | 1418bb65 | 102 | 1,485 | 8.3 | 2.0 |
+| 230 kbit/s | **Each change once** | 157 | 833 | 9.6 | 3.7 |
+| A fast link | 1418bb65 | 124 | 1,357 | 10.4 | 1.2 |
+| A fast link | **Each change once** | 169 | 894 | 6.1 | 2.2 |
+
+The last column is the cost. These variants were dropped:
+
+| Variant | Result |
+| --- | --- |
+| Deltas of one shard | 28 of 40 seeds |
+| That, without parity | 11 of 40 |
+| Enter only by the mean snapshot size, also with a stale baseline | 49 of 80, against 69 |
+| Enter with a stale baseline whatever the long-term rate is | The same seeds, but a drop of 800 ms left 15 snapshots in a second |
+| No limit of 230 kbit/s | Arena clients at 400 kbit/s entered the mode after each failover |
+| Count longer shard gaps for the burst rate | 53 and 53 of 60, against 52 and 51 |
+
+**Open.** In the failing seed that was traced, the burst rate overstated the link twofold, so the baseline left the history before the mode began.
+
+**Tests.** `SnapshotPacingTest.LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsViews` needs 25 of 40 seeds, and
+`MarginalLinkThatRecoversGetsTheMinimumRateAgain` checks the way back. For the open part, `LossyLinkThatBarelyCarriesTheChangesGetsViews` and `ThinLinkThatBecomesTooSlowGetsViews`, in `SnapshotPacingKnownIssueTest`.

@@ -11,7 +11,8 @@ a temporary state of the link lowered the limit of a view from over 1.2 MB to 75
 **Fix.** Such a snapshot is split at the path's MTU, or at the largest size that probes have not ruled out for 5 s. In the same case,
 0 of 16 sessions end.
 
-**Limit.** In a simulation with queues of 10 to 40 ms, the probes failed for that long in 3 of 108 sessions with such a view.
+**Limit.** In a simulation with queues of 10 to 40 ms, the probes failed for that long in 3 of 108 sessions with such a view. The
+[limit no longer depends on the datagram size](large-view-on-short-queue.md), which has replaced this fix.
 
 **Tests.** `WideWorldTest.ViewThatExceedsTheShardLimitOfSmallDatagramsDoesNotEndTheSession`,
 `WideWorldTest.OverflowThatLooksLikeABlackHoleDoesNotEndTheSession`.

@@ -74,6 +74,7 @@ DatagramFault ConnectionHandshake::handle_datagram(const Address& source, ByteSp
     case PacketType::kFirstShard:
     case PacketType::kLaterShard:
     case PacketType::kPathProbe:
+    case PacketType::kReportedShard:
       return DatagramFault::kNone;  // It has overtaken the admission, and cannot be opened yet.
     default:
       return DatagramFault::kMalformed;

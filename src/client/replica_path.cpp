@@ -73,9 +73,10 @@ Delivery ReplicaPath::receive_shard(PacketType type, const OpenedPacket& packet,
   ByteReader reader(packet.body);
   const ShardHeader header = read_shard_header(reader);
   const ByteSpan shard = reader.get_remaining();
-  const PacketType expected_type =
-      header.index == 0 ? PacketType::kFirstShard : PacketType::kLaterShard;
-  if (!reader.is_ok() || type != expected_type || header.packet_offset >= packet.number ||
+  const bool has_valid_type =
+      header.index == 0 ? type == PacketType::kFirstShard
+                        : type == PacketType::kLaterShard || type == PacketType::kReportedShard;
+  if (!reader.is_ok() || !has_valid_type || header.packet_offset >= packet.number ||
       shard.empty()) {
     return {.fault = DatagramFault::kMalformed};
   }
@@ -92,6 +93,11 @@ Delivery ReplicaPath::receive_shard(PacketType type, const OpenedPacket& packet,
     return {.fault = DatagramFault::kMalformed};
   }
   shard_meter_.record_shard(payload_id, layout, header, now);
+  if (outcome == ShardOutcome::kCompleted ? payload_id > complete_start_
+                                          : payload_id == complete_start_) {
+    complete_start_ = payload_id;
+    complete_last_ = std::max(complete_last_, packet.number);
+  }
   return outcome == ShardOutcome::kCompleted ? read_delivery(reassembler_.get_payload(), true)
                                              : delivery;
 }
@@ -104,6 +110,8 @@ void ReplicaPath::send(ClientMessage message, bool needs_answer, PacketCipher& u
     report_->idle_time = static_cast<std::uint8_t>(
         std::clamp<std::int64_t>((now - receive_time_) / kIdleTimeUnit, 0, 255));
     report_->received_mask = cipher_.get_received_mask(reported_number_);
+    report_->is_snapshot_complete =
+        reported_number_ >= complete_start_ && reported_number_ <= complete_last_;
     shard_meter_.fill_report(*report_);
   }
   message.report = report_;

@@ -64,6 +64,9 @@ class ReplicaPath {
   std::uint8_t received_count_ = 0;  // Wraps.
   std::optional<LinkReport> report_;
   PacketNumber reported_number_ = 0;
+  // The packets from the first to the newest received shard of the newest complete snapshot.
+  PacketNumber complete_start_ = 0;
+  PacketNumber complete_last_ = 0;
   TimePoint report_time_;
   TimePoint receive_time_;  // Of the last datagram.
   ShardMeter shard_meter_;

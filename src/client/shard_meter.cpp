@@ -1,6 +1,7 @@
 #include "client/shard_meter.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "transport/estimation/link_estimator.h"
 
@@ -20,6 +21,8 @@ constexpr Duration kTruncationReportDuration = 80ms;
 // gaps between shards below this index are used instead, although they include the server's pacing.
 constexpr std::size_t kMaxOverflowGapIndex = 4;
 constexpr double kMaxOverflowBurstBytes = 4500;
+// The loss within a large payload is reported after each such number of shards.
+constexpr std::size_t kWindowShardCount = 32;
 // These keep the first few shards from deciding the results.
 constexpr double kPriorShardCount = 16;
 constexpr double kMinBurstBytes = 3000;
@@ -49,7 +52,10 @@ void ShardMeter::record_shard(PacketNumber payload_id, const ShardLayout& layout
     record_gap(layout.get_shard_size() + kShardOverheadBytes, now - shard_time_);
   }
   shard_time_ = now;
-  received_data_count_ += index < layout.data_count ? 1 : 0;
+  if (index >= window_start_ + kWindowShardCount) {
+    finish_window(index);
+  }
+  received_count_ += index >= window_start_ && (index < data_count_ || window_start_ > 0) ? 1 : 0;
 }
 
 bool ShardMeter::is_overflowing() const {
@@ -79,9 +85,17 @@ void ShardMeter::record_gap(std::size_t size, Duration gap) {
 }
 
 void ShardMeter::finish_payload() {
+  finish_window(std::max(data_count_, window_start_));
+  window_start_ = 0;
+  burst_bytes_ *= kBurstDecay;
+  burst_seconds_ *= kBurstDecay;
+}
+
+void ShardMeter::finish_window(std::size_t end_index) {
+  const std::size_t count = end_index - std::exchange(window_start_, end_index);
+  const std::size_t lost_count = count - std::min(std::exchange(received_count_, 0), count);
   if (data_count_ > 1) {
-    const std::size_t lost_count = data_count_ - std::min(received_data_count_, data_count_);
-    shard_count_ = shard_count_ * kLossDecay + static_cast<double>(data_count_);
+    shard_count_ = shard_count_ * kLossDecay + static_cast<double>(count);
     lost_shard_count_ = lost_shard_count_ * kLossDecay + static_cast<double>(lost_count);
   }
   // An overflow ends when the server slows down, and its losses must not outlast it.
@@ -89,14 +103,11 @@ void ShardMeter::finish_payload() {
     lost_shard_count_ *= kOverflowDecay;
     shard_count_ *= data_count_ > 1 ? kOverflowDecay : 1;
   }
-  received_data_count_ = 0;
-  burst_bytes_ *= kBurstDecay;
-  burst_seconds_ *= kBurstDecay;
 }
 
 void ShardMeter::fill_report(LinkReport& report) const {
-  report.shard_loss_rate =
-      static_cast<std::uint8_t>(256 * lost_shard_count_ / (shard_count_ + kPriorShardCount));
+  report.shard_loss_rate = static_cast<std::uint8_t>(std::min<double>(
+      256 * lost_shard_count_ / (shard_count_ + kPriorShardCount), kMaxShardLossReport));
   report.is_truncating = shard_time_ - kTruncationReportDuration < truncation_time_;
   report.burst_rate = 0;
   if (burst_bytes_ >= kMinBurstBytes && burst_seconds_ > 0) {

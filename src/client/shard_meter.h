@@ -19,13 +19,16 @@ class ShardMeter {
  private:
   [[nodiscard]] bool is_overflowing() const;
   void finish_payload();
+  // Adds the shards from `window_start_` to `end_index` to the loss rate.
+  void finish_window(std::size_t end_index);
   void record_truncation(TimePoint now);
   void record_gap(std::size_t size, Duration gap);
 
   // The newest payload of which a shard has arrived.
   PacketNumber payload_id_ = 0;
   std::size_t data_count_ = 0;
-  std::size_t received_data_count_ = 0;
+  std::size_t window_start_ = 0;    // The first index that the loss rate does not include yet.
+  std::size_t received_count_ = 0;  // From that index on.
   TimePoint shard_time_;
   std::optional<std::size_t> expected_index_;     // Set if the last shard did not end its burst.
   int truncated_count_ = 0;                       // Of bursts in a row.

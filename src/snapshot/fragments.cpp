@@ -13,6 +13,7 @@ namespace {
 
 // A buffer above this size is freed with its payload, so that a rare large one does not pin memory.
 constexpr std::size_t kMaxRetainedBufferBytes = 32 * 1024;
+constexpr std::size_t kMaxBlockCount = kMaxDataShardCount / kMaxShardsPerBlock;
 
 // Data shard `i` is column `i / block_count` of block `i % block_count`, and parity shard `j` is
 // row `j / block_count` of block `j % block_count`.
@@ -27,7 +28,7 @@ ByteSpan slice_payload(ByteSpan payload, std::size_t shard_size, std::size_t ind
 }
 
 bool is_valid_shard(const ShardLayout& layout, std::size_t index, std::size_t size) {
-  return layout.is_valid() && index < layout.data_count + kMaxParityShardCount &&
+  return layout.is_valid() && index < layout.get_max_shard_count() &&
          size == layout.get_shard_size();
 }
 
@@ -40,7 +41,11 @@ ShardLayout ShardLayout::plan(std::size_t payload_size, std::size_t max_shard_si
 
 bool ShardLayout::is_valid() const {
   return data_count >= 1 && data_count <= kMaxDataShardCount &&
-         payload_size <= data_count * kMaxDatagramBytes;
+         payload_size <= std::min(data_count * kMaxDatagramBytes, kMaxPayloadBytes);
+}
+
+std::size_t ShardLayout::get_max_shard_count() const {
+  return data_count + count_blocks(*this) * kMaxParityShardCount;
 }
 
 void write_shard(ByteSpan payload, const ShardLayout& layout, std::size_t index,
@@ -150,9 +155,9 @@ class Reassembler::Assembly {
   bool is_active_ = false;
   std::uint64_t payload_id_ = 0;
   ShardLayout layout_;
-  std::bitset<kMaxDataShardCount + kMaxParityShardCount> received_;
+  std::bitset<kMaxBlockCount*(kMaxShardsPerBlock + kMaxParityShardCount)> received_;
   std::size_t needed_count_ = 0;
-  std::array<std::size_t, kMaxDataShardCount / kMaxShardsPerBlock> needed_counts_by_block_{};
+  std::array<std::uint8_t, kMaxBlockCount> needed_counts_by_block_{};
   Bytes buffer_;  // All data shards in order, then the parity shards of `parity_indices_`.
   std::vector<std::size_t> parity_indices_;
   std::vector<IndexedShard> syndromes_;

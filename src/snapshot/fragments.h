@@ -8,8 +8,10 @@
 
 namespace tickwire {
 
-inline constexpr std::size_t kMaxDataShardCount = 1024;
-inline constexpr std::size_t kMaxParityShardCount = 128;
+inline constexpr std::size_t kMaxPayloadBytes = 1'500'000;
+// The largest payload fits this many shards on every supported path.
+inline constexpr std::size_t kMaxDataShardCount = 2048;
+inline constexpr std::size_t kMaxParityShardCount = 128;  // Per block.
 // Up to this many data shards, any `data_count` shards restore the payload. A larger payload is
 // coded as interleaved blocks, among which the parity shards are dealt in turn.
 inline constexpr std::size_t kMaxShardsPerBlock = 128;
@@ -20,20 +22,21 @@ struct ShardLayout {
   std::size_t payload_size = 0;
   std::size_t data_count = 1;
 
-  // Returns the layout with the fewest shards of at most `max_shard_size` bytes. It is invalid if
-  // that takes more than kMaxDataShardCount.
+  // Returns the layout with the fewest shards of at most `max_shard_size` bytes. It may be invalid.
   [[nodiscard]] static ShardLayout plan(std::size_t payload_size, std::size_t max_shard_size);
 
-  // True if `data_count` is within its limit and a shard fits in kMaxDatagramBytes.
+  // True if both members are within their limits, and a shard fits in kMaxDatagramBytes.
   [[nodiscard]] bool is_valid() const;
   [[nodiscard]] std::size_t get_shard_size() const {
     return (payload_size + data_count - 1) / data_count;
   }
+  // Returns the number of data shards and of all possible parity shards.
+  [[nodiscard]] std::size_t get_max_shard_count() const;
   bool operator==(const ShardLayout&) const = default;
 };
 
 // Writes shard `index` of `payload` to `output`, of `layout.get_shard_size()` bytes. Requires a
-// valid `layout` of this payload and `index < layout.data_count + kMaxParityShardCount`. Does not
+// valid `layout` of this payload and `index < layout.get_max_shard_count()`. Does not
 // allocate.
 void write_shard(ByteSpan payload, const ShardLayout& layout, std::size_t index,
                  std::span<std::byte> output);

@@ -5,6 +5,8 @@
 namespace tickwire {
 namespace {
 
+constexpr std::uint8_t kSnapshotCompleteFlag = kMaxShardLossReport + 1;
+
 void write_event_ranges(const ClientMessage& message, ByteWriter& writer) {
   writer.write_varint(message.event_ranges.size());
   EventSequence previous_end = message.next_event;
@@ -37,7 +39,9 @@ void read_report(ByteReader& reader, LinkReport& report) {
   report.receive_time = reader.read_fixed<std::uint16_t>();
   report.received_count = reader.read_fixed<std::uint8_t>();
   report.hold_time = reader.read_fixed<std::uint8_t>();
-  report.shard_loss_rate = reader.read_fixed<std::uint8_t>();
+  const auto shard_state = reader.read_fixed<std::uint8_t>();
+  report.shard_loss_rate = shard_state & kMaxShardLossReport;
+  report.is_snapshot_complete = (shard_state & kSnapshotCompleteFlag) != 0;
   report.burst_rate = reader.read_fixed<std::uint16_t>();
   report.idle_time = reader.read_fixed<std::uint8_t>();
   report.received_mask = reader.read_fixed<std::uint16_t>();
@@ -62,7 +66,9 @@ void write_client_message(const ClientMessage& message, Bytes& output) {
     writer.write_fixed(message.report->receive_time);
     writer.write_fixed(message.report->received_count);
     writer.write_fixed(message.report->hold_time);
-    writer.write_fixed(message.report->shard_loss_rate);
+    writer.write_fixed(static_cast<std::uint8_t>(
+        message.report->shard_loss_rate |
+        (message.report->is_snapshot_complete ? kSnapshotCompleteFlag : 0)));
     writer.write_fixed(message.report->burst_rate);
     writer.write_fixed(message.report->idle_time);
     writer.write_fixed(message.report->received_mask);

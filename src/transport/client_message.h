@@ -15,20 +15,22 @@ inline constexpr Duration kIdleTimeUnit = 4ms;
 inline constexpr double kBurstRateUnit = 250;  // Bytes per second.
 inline constexpr std::size_t kMaxEventRangeCount = 32;
 inline constexpr int kReceivedMaskBits = 16;
+inline constexpr std::uint8_t kMaxShardLossReport = 127;
 
 constexpr std::uint16_t to_report_time(TimePoint time) {
   return static_cast<std::uint16_t>(time.time_since_epoch() / kReportTimeUnit);
 }
 
 // Names the newest datagram that the client has received from the replica that it is writing to.
-// Later shards do not count: they wait behind the first, which alone meets the link's standing
+// A kLaterShard does not count: it waits behind the first, which alone meets the link's standing
 // queue. The fields wrap from `packet_number` to `received_count`, and the others saturate.
 struct LinkReport {
   std::uint16_t packet_number = 0;
-  std::uint16_t receive_time = 0;    // On the client's clock.
-  std::uint8_t received_count = 0;   // Of all datagrams, up to `receive_time`.
-  std::uint8_t hold_time = 0;        // From `receive_time` to the sending of this report.
-  std::uint8_t shard_loss_rate = 0;  // In 1/256, within snapshots of which something arrived.
+  std::uint16_t receive_time = 0;   // On the client's clock.
+  std::uint8_t received_count = 0;  // Of all datagrams, up to `receive_time`.
+  std::uint8_t hold_time = 0;       // From `receive_time` to the sending of this report.
+  // In 1/256, within snapshots of which something arrived. At most kMaxShardLossReport.
+  std::uint8_t shard_loss_rate = 0;
   // The rate at which the shards of one snapshot arrive, in kBurstRateUnit, or 0 if it is unknown.
   std::uint16_t burst_rate = 0;
   // Since the last datagram of any type arrived, in kIdleTimeUnit.
@@ -37,6 +39,8 @@ struct LinkReport {
   bool is_truncating = false;
   // Bit i is set if packet `packet_number - 1 - i` has arrived.
   std::uint16_t received_mask = 0;
+  // The last snapshot that was started up to `packet_number` is known to be complete.
+  bool is_snapshot_complete = false;
 
   bool operator==(const LinkReport&) const = default;
 };

@@ -21,6 +21,7 @@ enum class PacketType : std::uint8_t {
   kFirstShard,
   kLaterShard,
   kPathProbe,
+  kReportedShard,  // A later shard that starts a burst of a long transfer.
 };
 
 // Set in the first byte of a session's datagram that belongs to the client's second path.

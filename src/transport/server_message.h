@@ -58,7 +58,7 @@ void write_server_message(const ServerMessage& message, Bytes& output);
 // Fails `reader` if the message is malformed. The result points into the reader's input.
 [[nodiscard]] ServerMessage read_server_message(ByteReader& reader);
 
-// Precedes the shard in the body of a kFirstShard or kLaterShard datagram.
+// Precedes the shard in the body of a kFirstShard, kLaterShard or kReportedShard datagram.
 struct ShardHeader {
   // This datagram's packet number minus that of shard 0, which identifies the payload.
   std::uint16_t packet_offset = 0;
@@ -73,6 +73,7 @@ void write_shard_header(const ShardHeader& header, Bytes& output);
 // Fails `reader` if the header is malformed.
 [[nodiscard]] ShardHeader read_shard_header(ByteReader& reader);
 
+// The header of a payload of several blocks can have one more byte.
 inline constexpr std::size_t kMaxShardHeaderBytes = 8;
 // What a datagram adds to its shard, with IPv4 and UDP headers.
 inline constexpr std::size_t kShardOverheadBytes = 28 + kServerOverheadBytes + kMaxShardHeaderBytes;
@@ -91,5 +92,6 @@ constexpr std::size_t get_min_first_shard_size(std::size_t datagram_size) {
   return get_max_shard_size(datagram_size) / 2;
 }
 static_assert(kMaxLongMessageBytes <= get_min_first_shard_size(kMinDatagramBytes));
+static_assert(kMaxPayloadBytes <= kMaxDataShardCount * (get_max_shard_size(kMinDatagramBytes) - 1));
 
 }  // namespace tickwire

@@ -35,7 +35,7 @@ void fuzz_reassembler(FuzzedDataProvider& input) {
       add_arbitrary_shard(input, reassembler, id);
       continue;
     }
-    const std::size_t shard_count = layout.data_count + kMaxParityShardCount;
+    const std::size_t shard_count = layout.get_max_shard_count();
     const auto first = input.ConsumeIntegralInRange<std::size_t>(0, shard_count - 1);
     const std::size_t end = std::min(shard_count, first + input.ConsumeIntegral<std::uint8_t>());
     for (std::size_t index = first; index < end; ++index) {

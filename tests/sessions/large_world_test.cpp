@@ -2,7 +2,6 @@
 #include "sessions/session_checks.h"
 #include "snapshot/format/baseline_rule.h"
 #include "snapshot/fragments.h"
-#include "support/known_failure.h"
 #include "transport/datagram_sizes.h"
 #include "transport/server_message.h"
 
@@ -70,18 +69,24 @@ class LevelLoadGame : public StaticGame {
   }
 };
 
-// The test schema with more fields, so that a view can approach kMaxDataShardCount datagrams.
+// The test schema with more fields, so that a view can reach kMaxPayloadBytes.
 struct WideSchema : TestSchema {
-  std::array<IntField, 5> extra_fields = {schema->add_int(ball, "a"), schema->add_int(ball, "b"),
-                                          schema->add_int(ball, "c"), schema->add_int(ball, "d"),
-                                          schema->add_int(ball, "e")};
+  explicit WideSchema(int field_count) {
+    for (int index = 0; index < field_count; ++index) {
+      extra_fields.push_back(schema->add_int(ball, std::string(1, static_cast<char>('a' + index))));
+    }
+  }
+
+  std::vector<IntField> extra_fields;
 };
 
+template <int kFieldCount>
 const WideSchema& get_wide_schema() {
-  static const WideSchema schema;
+  static const WideSchema schema(kFieldCount);
   return schema;
 }
 
+template <int kFieldCount>
 class WideGame : public StaticGame {
  public:
   using StaticGame::StaticGame;
@@ -89,8 +94,9 @@ class WideGame : public StaticGame {
   void start(TickContext& context) override {
     StaticGame::start(context);
     World& world = context.get_world();
-    world.for_each(get_wide_schema().ball, [&](ObjectId ball) {
-      for (const IntField field : get_wide_schema().extra_fields) {
+    const WideSchema& schema = get_wide_schema<kFieldCount>();
+    world.for_each(schema.ball, [&](ObjectId ball) {
+      for (const IntField field : schema.extra_fields) {
         world.set(ball, field, context.get_random().draw_int(0, 1 << 30));
       }
     });
@@ -101,6 +107,13 @@ template <class Implementation>
 GameDefinition make_large_game() {
   GameDefinition game = make_test_game<Implementation>();
   game.parameters.front().max = kMaxObjectCount;
+  return game;
+}
+
+template <int kFieldCount>
+GameDefinition make_wide_game() {
+  GameDefinition game = make_large_game<WideGame<kFieldCount>>();
+  game.schema = get_wide_schema<kFieldCount>().schema;
   return game;
 }
 
@@ -155,6 +168,19 @@ TEST_F(LongTransferTest, ClientCatchesUpAfterItsJoinAndAfterALevelLoad) {
   expect_full_rate_after_one_full_snapshot();
 }
 
+TEST_F(LongTransferTest, LevelLoadMovesToAMuchFasterSecondPath) {
+  ASSERT_TRUE(wait_for_recent_view(6s));
+  LinkOptions link = make_clean_link(200);
+  client.second_link.emplace(link, 2, cluster.now);
+  link.downlink_kbit_s = 300;
+  client.link = LinkModel(link, 1, cluster.now);
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.get_match().get_tick() > LevelLoadGame::kLoadTick; }, 10s));
+  // The first path would take over 7 s.
+  EXPECT_TRUE(
+      cluster.run_until([&] { return client.views.back().tick >= LevelLoadGame::kLoadTick; }, 3s));
+}
+
 TEST_F(LongTransferTest, LostDeltasAreSentAgainAfterTheirBaselineHasLeftTheHistory) {
   // The first view is followed by its parity shards, and then by the deltas.
   ASSERT_TRUE(cluster.run_until([&] { return client.views.size() >= 2; }, 6s));
@@ -185,9 +211,7 @@ TEST(LargeWorldTest, ClientGetsDeltasAfterAFullSnapshotThatTakesOver128Ticks) {
 class WideWorldTest : public testing::Test {
  protected:
   void start_match(double ball_count) {
-    GameDefinition game = make_large_game<WideGame>();
-    game.schema = get_wide_schema().schema;
-    cluster = std::make_unique<SessionCluster>(make_spec(ball_count, 0), 1, game);
+    cluster = std::make_unique<SessionCluster>(make_spec(ball_count, 0), 1, make_wide_game<5>());
   }
 
   // Returns a client that has been admitted.
@@ -215,8 +239,7 @@ class WideWorldTest : public testing::Test {
     cluster->run_for(10s);
     client.link = LinkModel(make_clean_link(60), 1, cluster->now);
     ASSERT_TRUE(cluster->run_until([&] { return client.is_connected(); }, 20s));
-    EXPECT_GT(client.views.front().payload_size,
-              kMaxDataShardCount * get_max_shard_size(kMinDatagramBytes));
+    EXPECT_GT(client.views.front().payload_size, 1024 * get_max_shard_size(kMinDatagramBytes));
   }
 
   std::unique_ptr<SessionCluster> cluster;
@@ -230,17 +253,21 @@ TEST_F(WideWorldTest, OverflowThatLooksLikeABlackHoleDoesNotEndTheSession) {
   expect_view_after_queue_grows(10);
 }
 
-TEST_F(WideWorldTest, ViewThatThePathCannotCarryEndsTheSession) {
+TEST_F(WideWorldTest, LargeViewArrivesOnAPathWithASmallMtu) {
   start_match(30000);
   LinkOptions link = make_clean_link(60);
   link.mtu = 900;
   const SessionClient& client = add_client(link);
-  EXPECT_TRUE(cluster->run_until(
-      [&] { return client.connection.get_disconnect_reason() == DisconnectReason::kViewTooLarge; },
-      30s));
+  EXPECT_TRUE(cluster->run_until([&] { return client.is_connected(); }, 30s));
 }
 
-TEST_F(WideWorldTest, SnapshotOfSeveralBlocksKeepsItsFullDatagramsOnAShortQueue) {
+TEST(LargeWorldTest, ViewAboveThePayloadLimitEndsTheSession) {
+  SessionCluster cluster(make_spec(30000, 0), 1, make_wide_game<13>());
+  const SessionClient& client = cluster.add_client("alice");
+  EXPECT_EQ(wait_for_disconnect(cluster, client), DisconnectReason::kViewTooLarge);
+}
+
+TEST_F(WideWorldTest, SnapshotOfSeveralBlocksArrivesThroughAQueueOfOneDatagram) {
   start_match(10000);
   LinkOptions link = make_short_queue_link(500, 10);
   link.jitter_ms = 2;
@@ -251,13 +278,29 @@ TEST_F(WideWorldTest, SnapshotOfSeveralBlocksKeepsItsFullDatagramsOnAShortQueue)
       [&] { return std::ranges::all_of(cluster->clients, &SessionClient::is_connected); }, 30s));
 }
 
-using ShortQueueKnownIssueTest = WideWorldTest;
-
-TEST_F(ShortQueueKnownIssueTest, LargeViewArrivesOnALosslessLink) {
+TEST_F(WideWorldTest, LargeViewArrivesThroughAShortQueue) {
   start_match(18000);
   const SessionClient& client = add_client(make_short_queue_link(2000, 10));
-  expect_known_failure(
-      [&] { EXPECT_TRUE(cluster->run_until([&] { return client.is_connected(); }, 30s)); });
+  EXPECT_TRUE(cluster->run_until([&] { return client.is_connected(); }, 30s));
+}
+
+TEST_F(WideWorldTest, LargeViewArrivesThroughAQueueThatHoldsAnEighthOfATick) {
+  start_match(18000);
+  const SessionClient& client = add_client(make_short_queue_link(10'000, 2));
+  EXPECT_TRUE(cluster->run_until([&] { return client.is_connected(); }, 15s));
+}
+
+TEST_F(WideWorldTest, TransferThatLosesMoreThanItsParityContinuesUntilItIsComplete) {
+  start_match(18000);
+  SessionClient& client = add_client(make_short_queue_link(2000, 100));
+  std::size_t later_shard_count = 0;
+  client.drops_downlink = [&](const Address& /*server*/, ByteSpan datagram) {
+    later_shard_count += get_packet_type(datagram) == PacketType::kLaterShard ? 1 : 0;
+    return later_shard_count > 100 && later_shard_count < 160;
+  };
+  const Tick admission_tick = cluster->get_match().get_tick();
+  ASSERT_TRUE(cluster->run_until([&] { return client.is_connected(); }, 10s));
+  EXPECT_LE(client.views.front().tick, admission_tick);
 }
 
 void expect_one_full_snapshot_per_client(int tick_rate, const LinkOptions& link) {

@@ -4,6 +4,7 @@
 #include "support/known_failure.h"
 #include "test_support/fault_commands.h"
 #include "transport/datagram_sizes.h"
+#include "transport/relay_address.h"
 
 namespace tickwire::test {
 namespace {
@@ -299,14 +300,42 @@ double measure_max_age_after_rate_drop(std::uint64_t seed) {
   return measure_view_ages(cluster, client, 10s).get_max();
 }
 
-// The bound on the view's age holds for under half of the seeds. The next test asserts it for all.
+// The bound on the view's age holds for most seeds. A known issue's test asserts it for all.
 TEST(SnapshotPacingTest, LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsViews) {
-  constexpr int kExpectedSeedCount = 3;
+  constexpr int kExpectedSeedCount = 25;
   int seed_count = 0;
-  for (std::uint64_t seed = 1; seed <= 20 && seed_count < kExpectedSeedCount; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 40 && seed_count < kExpectedSeedCount; ++seed) {
     seed_count += measure_max_age_after_rate_drop(seed) <= 1500 ? 1 : 0;
   }
   EXPECT_EQ(seed_count, kExpectedSeedCount);
+}
+
+TEST(SnapshotPacingTest, MarginalLinkThatRecoversGetsTheMinimumRateAgain) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    SessionCluster cluster(make_spec(kBallCount), 1);
+    SessionClient& client = cluster.join_client("alice", {.loss_percent = 0, .nat = false});
+    client.link = LinkModel(
+        {.loss_percent = 10, .downlink_kbit_s = kMarginalRate, .queue_ms = 1000, .nat = false},
+        seed, cluster.now);
+    cluster.run_for(20s);
+    client.link = LinkModel({.loss_percent = 10, .nat = false}, seed, cluster.now);
+    cluster.run_for(5s);
+    EXPECT_GE(measure_snapshot_rate(cluster, client), 20) << seed;
+  }
+}
+
+// The queue stands for the buffers of a proxy, behind which the node's own socket is always empty.
+TEST(SnapshotPacingTest, RelayedLinkThatBecomesSlowBuildsNoQueueOfStaleSnapshots) {
+  SessionCluster cluster(make_spec(kBallCount), 1);
+  LinkOptions link = make_clean_link(4);
+  link.queue_ms = 60'000;
+  SessionClient& client = cluster.add_client("alice", link);
+  client.address = Address::from_ipv4(make_relay_ip(1), client.address.port);
+  cluster.run_for(3s);
+  ASSERT_TRUE(client.is_connected());
+  link.downlink_kbit_s = 100;
+  client.link = LinkModel(link, 1, cluster.now);
+  EXPECT_LE(measure_view_ages(cluster, client, 15s).get_max(), 2000);
 }
 
 TEST(SnapshotPacingKnownIssueTest, ThinLinkThatBecomesTooSlowGetsViews) {

@@ -176,7 +176,8 @@ TEST(LargeWorldTwoPathsTest, SlowSnapshotIsCompletedOnItsPath) {
   cluster.run_for(1s);  // Until then, the session overestimates the rate and sends no paced shards.
   std::set<Address> destinations;
   cluster.observe_downlink = [&](const auto& /*replica*/, const RecordedDatagram& sent) {
-    if (is_snapshot_start(sent.bytes)) {
+    const PacketType type = get_packet_type(sent.bytes);
+    if (type != PacketType::kServerData && type != PacketType::kPathProbe) {
       destinations.insert(sent.destination);
     }
   };

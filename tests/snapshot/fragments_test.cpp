@@ -30,8 +30,10 @@ TEST(FragmentsTest, ShardsAreAsFewAndAsEvenAsPossible) {
   EXPECT_EQ(ShardLayout::plan(1000, 1000).data_count, 1);
   EXPECT_EQ(ShardLayout::plan(1001, 1000).data_count, 2);
   EXPECT_EQ(ShardLayout::plan(1001, 1000).get_shard_size(), 501);
-  EXPECT_TRUE(ShardLayout::plan(kMaxDataShardCount * 1000, 1000).is_valid());
-  EXPECT_FALSE(ShardLayout::plan(kMaxDataShardCount * 1000 + 1, 1000).is_valid());
+  EXPECT_TRUE(ShardLayout::plan(kMaxDataShardCount * 500, 500).is_valid());
+  EXPECT_FALSE(ShardLayout::plan(kMaxDataShardCount * 500 + 1, 500).is_valid());
+  EXPECT_TRUE(ShardLayout::plan(kMaxPayloadBytes, 1000).is_valid());
+  EXPECT_FALSE(ShardLayout::plan(kMaxPayloadBytes + 1, 1000).is_valid());
 }
 
 TEST(FragmentsTest, AnySetOfDataCountShardsRestoresThePayload) {

@@ -13,11 +13,24 @@ constexpr std::size_t kIpv6OverheadBytes = 48;
 constexpr Duration kMaxDeficit = 250ms;
 // Fewer than LinkEstimator remembers, so that it can use every report.
 constexpr PacketNumber kMaxUnreportedCount = 448;
+// After this time, the client reports the first shard of each burst. Nothing else would measure the
+// link during a long transfer.
+constexpr Duration kMinReportedTransferAge = 400ms;
+// A transfer that has taken this long continues with parity until it is complete. That costs a
+// round trip, and another snapshot would take as long as this one and could fail in the same way.
+constexpr Duration kMinExtendedTransferAge = 800ms;
+// A delta of a backlog has two shards from this size on. Only the gap between two shards shows that
+// the link has become faster.
+constexpr std::size_t kMinSplitDeltaBytes = 400;
 
 ShardLayout plan_shards(std::size_t payload_size, std::size_t datagram_size) {
-  return payload_size <= get_max_unsplit_size(datagram_size)
-             ? ShardLayout{payload_size}
-             : ShardLayout::plan(payload_size, get_max_shard_size(datagram_size));
+  if (payload_size <= get_max_unsplit_size(datagram_size)) {
+    return {payload_size};
+  }
+  const std::size_t max_shard_size = get_max_shard_size(datagram_size);
+  // The index of a shard of several blocks can take one more byte.
+  const bool has_long_index = payload_size > kMaxShardsPerBlock * max_shard_size;
+  return ShardLayout::plan(payload_size, max_shard_size - (has_long_index ? 1 : 0));
 }
 
 }  // namespace
@@ -46,6 +59,12 @@ void ClientLink::handle_message(PacketNumber number, const ClientMessage& messag
   if (is_newest && message.report) {
     const auto sample = estimator_.handle_report(*message.report, receive_time);
     path_mtu_.handle_report(*message.report, estimator_.get_round_trip_time(), receive_time);
+    if (has_unsent_shards() && message.report->is_snapshot_complete &&
+        estimator_.get_reported_packet() >= transfer_.first_number &&
+        receive_time - transfer_.start_time >= kMinExtendedTransferAge) {
+      discard_unsent_shards();
+      unsent_payload_ = Bytes();
+    }
     if (sample) {
       burst_limit_.handle_sample(*sample, budget_.get_rate(), estimator_.get_round_trip_time());
       budget_.handle_sample(*sample, estimator_);
@@ -122,22 +141,19 @@ std::optional<SentSnapshot> ClientLink::send_snapshot(const ServerMessage& messa
   write_server_message(message, payload);
   payload.insert(payload.end(), snapshot.begin(), snapshot.end());
   ShardLayout layout = plan_shards(payload.size(), get_datagram_size());
-  if (layout.data_count > kMaxShardsPerBlock) [[unlikely]] {
-    // The number of parity shards is limited, so more data shards would tolerate less loss.
-    layout = plan_shards(payload.size(), path_mtu_.get_datagram_size());
-    if (!layout.is_valid()) {
-      layout = plan_shards(payload.size(), path_mtu_.get_plausible_datagram_size());
-    }
-    if (!layout.is_valid()) {
-      return std::nullopt;
-    }
+  if (!layout.is_valid()) {
+    return std::nullopt;
+  }
+  const std::size_t parity_count = std::max<std::size_t>(
+      choose_parity_count(layout.data_count, plan.parity_loss_rate), plan.min_parity_count);
+  if (plan.kind == SnapshotKind::kDeferred && layout.data_count == 1 &&
+      payload.size() >= kMinSplitDeltaBytes) {
+    layout.data_count = 2;
   }
   transfer_ = {.layout = layout,
                .first_number = cipher_.get_next_number(),
-               .shard_count = layout.data_count +
-                              std::max<std::size_t>(
-                                  choose_parity_count(layout.data_count, plan.parity_loss_rate),
-                                  plan.min_parity_count)};
+               .shard_count = layout.data_count + parity_count,
+               .start_time = now};
   const std::size_t shard_overhead = kShardOverheadBytes - kIpv4OverheadBytes + ip_overhead_;
   const SentSnapshot sent{
       .payload_size = payload.size(),
@@ -151,10 +167,23 @@ std::optional<SentSnapshot> ClientLink::send_snapshot(const ServerMessage& messa
 }
 
 void ClientLink::send_unsent_shards(bool ignores_budget, TimePoint now) {
+  if (!ignores_budget && estimator_.is_window_full(budget_.get_rate())) {
+    return;
+  }
   send_burst(unsent_payload_, ignores_budget, now);
   if (!has_unsent_shards()) {
     unsent_payload_ = Bytes();
   }
+}
+
+std::size_t ClientLink::get_shard_limit(TimePoint now) const {
+  const ShardLayout& layout = transfer_.layout;
+  if (estimator_.get_shard_loss_rate() == 0 ||
+      now - transfer_.start_time < kMinExtendedTransferAge ||
+      layout.get_shard_size() > get_max_shard_size(kDatagramSizes[path_mtu_.get_size_index()])) {
+    return transfer_.shard_count;
+  }
+  return std::max(transfer_.shard_count, 2 * layout.data_count);
 }
 
 void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now) {
@@ -167,9 +196,16 @@ void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now
     payload_size = static_cast<std::uint32_t>(payload.size());
   }
   std::size_t& index = transfer_.next_index;
+  const std::size_t end_index = ignores_budget ? transfer_.shard_count : get_shard_limit(now);
+  // A relay's window reopens only with a report.
+  const bool is_reported = index > 0 && (now - transfer_.start_time >= kMinReportedTransferAge ||
+                                         is_relay_address(*address_));
+  PacketType type = is_reported ? PacketType::kReportedShard
+                    : index > 0 ? PacketType::kLaterShard
+                                : PacketType::kFirstShard;
   for (bool continues = ignores_budget || index == 0 || budget_.check_credit(now + max_queue);
        continues; ++index) {
-    continues = index + 1 < transfer_.shard_count &&
+    continues = index + 1 < end_index &&
                 (ignores_budget ||
                  budget_.check_credit_after(
                      wire_size, now, index + 1 < min_count ? BurstLimit::kMaxQueue : max_queue));
@@ -185,9 +221,10 @@ void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now
     const std::span<std::byte> body = cipher_.get_body(datagram);
     std::ranges::copy(header, body.begin());
     write_shard(payload, transfer_.layout, index, body.subspan(header.size()));
-    cipher_.seal(index == 0 ? PacketType::kFirstShard : PacketType::kLaterShard, datagram);
+    cipher_.seal(std::exchange(type, PacketType::kLaterShard), datagram);
     record_send(datagram.size(), now);
   }
+  transfer_.shard_count = std::max(transfer_.shard_count, std::min(index + 1, end_index));
 }
 
 std::size_t ClientLink::send_path_probe(bool is_search_allowed, TimePoint now) {
@@ -256,6 +293,7 @@ LinkState ClientLink::get_state(Duration report_delay, TimePoint now) const {
       cipher_.get_next_number() - 1 + transfer_.shard_count - transfer_.next_index;
   state.has_message_credit = has_message_credit(now);
   state.has_unsent_shards = has_unsent_shards();
+  state.is_window_full = estimator_.is_window_full(state.rate);
   return state;
 }
 

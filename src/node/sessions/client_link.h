@@ -39,7 +39,7 @@ class ClientLink {
   // Returns the bytes sent, with IP and UDP headers.
   std::size_t send_message(const ServerMessage& message, TimePoint now);
   // Sends the first burst of a snapshot's shards. Requires `!has_unsent_shards()`, and a `message`
-  // that fits in the first shard. Returns nullopt if the snapshot exceeds kMaxDataShardCount.
+  // that fits in the first shard. Returns nullopt if the snapshot exceeds kMaxPayloadBytes.
   std::optional<SentSnapshot> send_snapshot(const ServerMessage& message, ByteSpan snapshot,
                                             const SnapshotPlan& plan, bool is_paced, TimePoint now);
   // Sends the next burst of a snapshot, if the budget allows, or all of it if `ignores_budget`.
@@ -86,6 +86,7 @@ class ClientLink {
     PacketNumber first_number = 0;
     std::size_t next_index = 0;
     std::size_t shard_count = 0;  // With parity.
+    TimePoint start_time;
   };
   struct Candidate {
     Address address;
@@ -96,6 +97,8 @@ class ClientLink {
   [[nodiscard]] bool has_message_credit(TimePoint now) const { return message_idle_time_ <= now; }
   void validate_path(const ClientMessage& message, const Address& source, bool is_newest,
                      TimePoint now);
+  // Returns the number of shards after which the transfer ends, unless the client completes it.
+  [[nodiscard]] std::size_t get_shard_limit(TimePoint now) const;
   void send_burst(ByteSpan payload, bool ignores_budget, TimePoint now);
   // Accounts for the datagram that was sealed last.
   void record_send(std::size_t size, TimePoint now);

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kMaxRoundTripDifference = 50ms;
 // Exceeds the noise of two estimates on links with 10% outages.
 constexpr double kMaxLossRateDifference = 0.25;
+// Each restart needs a path that is this much faster, so a transfer cannot restart without end.
+constexpr double kMinRestartRateFactor = 4;
+constexpr Duration kMinRestartedTransferTime = 500ms;
 
 }  // namespace
 
@@ -27,6 +30,13 @@ bool is_much_worse(const LinkState& path, const LinkState& other) {
   }
   return other.round_trip_time > 0s &&
          path.round_trip_time > other.round_trip_time + kMaxRoundTripDifference;
+}
+
+bool is_transfer_much_slower(const LinkState& path, const LinkState& other) {
+  const std::size_t byte_count =
+      (path.last_shard_packet - path.reported_packet) * path.max_shard_size;
+  return other.flow == LinkFlow::kClear && other.rate > kMinRestartRateFactor * path.rate &&
+         get_transfer_time(byte_count, path.rate) > kMinRestartedTransferTime;
 }
 
 }  // namespace tickwire

@@ -9,4 +9,8 @@ namespace tickwire {
 // stalls, or has a much longer round trip or much more loss. Never true in both directions.
 [[nodiscard]] bool is_much_worse(const LinkState& path, const LinkState& other);
 
+// True if the snapshot that `path` is transferring would arrive much sooner if it were restarted on
+// `other`.
+[[nodiscard]] bool is_transfer_much_slower(const LinkState& path, const LinkState& other);
+
 }  // namespace tickwire

@@ -30,7 +30,7 @@ class SendPolicy {
   void reset_sent_tick();
   void prefetch_baseline() const { prefetch_object(baseline_); }
   void prefetch_chain() const { chain_.prefetch_entries(); }
-  // Null except during a long transfer, and until the client has caught up after it.
+  // Null except on a marginal link, during a long transfer, and until the client has caught up.
   [[nodiscard]] SnapshotBacklog* get_backlog() { return backlog_.get(); }
 
   // Plans the match's newest tick. `scheduled_tick` is from SessionContext. `oldest_event_tick` is
@@ -56,6 +56,8 @@ class SendPolicy {
                      SendPlan& plan);
   // Starts, continues or ends the backlog. Returns false if there is none.
   bool plan_backlog(const TickHistory& history, const LinkState& link, SendPlan& plan);
+  // True if the link loses datagrams, and has no room to send a change more than once.
+  [[nodiscard]] bool is_link_marginal(const LinkState& link) const;
   // Returns the snapshot to send if the allowance permits it.
   [[nodiscard]] SnapshotPlan choose_preferred_snapshot(const TickHistory& history,
                                                        const LinkState& link) const;

@@ -58,9 +58,14 @@ void Session::choose_main_link(TimePoint now) {
   // An exchange would restart a transfer. Its own queue makes its path look worse, and a client
   // without a view reports so rarely that the path seems silent.
   const bool is_transferring = link_.has_unsent_shards() && state.flow < LinkFlow::kDown;
+  // Before the first view, the secondary link's rate is only the initial guess.
+  const LinkState secondary_state = get_secondary_link_state(now);
+  const bool is_secondary_better =
+      is_transferring
+          ? policy_.has_had_baseline() && is_transfer_much_slower(state, secondary_state)
+          : is_much_worse(state, secondary_state);
   if (!link_.get_address() || link_.get_path_mtu().is_below_minimum() ||
-      (is_main_unused && !context_.is_primary()) ||
-      (!is_transferring && is_much_worse(state, get_secondary_link_state(now)))) {
+      (is_main_unused && !context_.is_primary()) || is_secondary_better) {
     link_.discard_unsent_shards();
     link_.get_budget().set_event_load(EventLoad::kTail);
     std::swap(link_, *secondary_link_);

@@ -9,6 +9,8 @@ namespace {
 // After this interval, the link status is sent even in a tick without a snapshot.
 constexpr Duration kMaxLinkStatusInterval = 310ms;
 constexpr Duration kReplicaListInterval = 50ms;
+// The secondary link sends a snapshot in one burst, which must fit its queue.
+constexpr Duration kMaxSecondaryTransferTime = 100ms;
 // A shorter send delay cannot change the clock rate that a client measures, and is omitted.
 constexpr Duration kMinReportedSendDelay = 8ms;
 
@@ -98,7 +100,11 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
                          (is_list_due && events_.has_blocks()) ||
                          is_link_status_due(update, kMaxLinkStatusInterval);
   const ByteSpan tail = write_event_tail(plan.events, has_snapshot ? update.snapshot : ByteSpan());
-  ClientLink& link = secondary_link_ && has_snapshot ? choose_snapshot_link(plan, now) : link_;
+  const bool fits_secondary_link =
+      secondary_link_ && has_snapshot &&
+      get_transfer_time(update.snapshot.size(), secondary_link_->get_budget().get_rate()) <=
+          kMaxSecondaryTransferTime;
+  ClientLink& link = fits_secondary_link ? choose_snapshot_link(plan, now) : link_;
   const bool is_tail_inline =
       must_send && fits_first_shard(tail, has_snapshot ? update.snapshot.size() : 0, is_list_due,
                                     link.get_datagram_size());
@@ -154,8 +160,10 @@ void Session::advance_backlog(SnapshotBacklog& backlog, const TickUpdate& update
   message.baseline_age = entry->tick - entry->baseline;
   message.is_chained = true;
   message.send_delay_ms = compute_send_delay_ms(context_, entry->tick, now);
-  if (link_.send_snapshot(message, entry->payload, {.parity_loss_rate = *plan.backlog_loss_rate},
-                          /*is_paced=*/true, now)) {
+  if (link_.send_snapshot(
+          message, entry->payload,
+          {.kind = SnapshotKind::kDeferred, .parity_loss_rate = *plan.backlog_loss_rate},
+          /*is_paced=*/true, now)) {
     ++context_.gateway.stats.snapshot_count;
   } else {
     end(DisconnectReason::kViewTooLarge, true, now);

@@ -6,9 +6,6 @@
 namespace tickwire {
 namespace {
 
-// A client with the fewest retained views still acknowledges each view at this interval.
-constexpr Tick kMinInterval = 8;
-
 std::size_t count_bytes(const SnapshotBacklog::Entry& entry) {
   return sizeof entry + entry.payload.size();
 }
@@ -29,7 +26,7 @@ void SnapshotBacklog::handle_report(std::optional<Tick> acknowledged_tick,
     return;
   }
   const Entry& lost = entries_.front();
-  is_broken_ = is_broken_ || acknowledged_tick != lost.baseline;
+  is_broken_ = is_broken_ || acknowledged_tick < lost.baseline;
   // The client holds the next few deltas until this one arrives. But after two losses in a row,
   // finding each further one would take another round trip.
   const bool is_run_of_losses = std::exchange(lost_tick_, lost.tick) == lost.baseline;
@@ -66,6 +63,9 @@ void SnapshotBacklog::add_entry(Entry entry) {
   if (entry.baseline != newest_tick_) {
     return;
   }
+  const double bytes_per_tick =
+      static_cast<double>(entry.payload.size()) / static_cast<double>(entry.tick - entry.baseline);
+  bytes_per_tick_ += (bytes_per_tick - bytes_per_tick_) / (bytes_per_tick_ == 0 ? 1 : 4);
   newest_tick_ = entry.tick;
   byte_count_ += count_bytes(entry);
   is_broken_ = is_broken_ || byte_count_ > max_byte_count_;

@@ -1,6 +1,6 @@
-// The deltas that follow a snapshot whose transfer may outlast the history. Each is encoded while
-// its baseline, the snapshot before it, is still in the history, and is kept until the client has
-// acknowledged it. See journal/baselines.md.
+// The deltas that follow a snapshot whose transfer may outlast the history, or that a link carries
+// which has no room for repeats. Each is encoded while its baseline, the snapshot before it, is
+// still in the history, and is kept until the client has acknowledged it. See journal/baselines.md.
 #pragma once
 
 #include <deque>
@@ -14,6 +14,8 @@ namespace tickwire {
 
 class SnapshotBacklog {
  public:
+  // A client with the fewest retained views still acknowledges each view at this interval.
+  static constexpr Tick kMinInterval = 8;
   // The ticks between two deltas while the link is busy. The history also covers two such
   // intervals, because UpdateQueue may drop a snapshot.
   static constexpr Tick kMaxInterval = kMaxBaselineAge * 3 / 8;
@@ -27,8 +29,8 @@ class SnapshotBacklog {
     std::optional<PacketNumber> last_packet{};  // Set once all its shards have been sent.
   };
 
-  // `transfer_tick` is that of the snapshot in transfer. A backlog above `max_byte_count` is
-  // broken, because a full snapshot would arrive sooner.
+  // `transfer_tick` is that of the snapshot in transfer, or an acknowledged one. A backlog above
+  // `max_byte_count` is broken, because a full snapshot would arrive sooner.
   SnapshotBacklog(Tick transfer_tick, std::size_t max_byte_count)
       : newest_tick_(transfer_tick),
         planned_tick_(transfer_tick),
@@ -40,6 +42,8 @@ class SnapshotBacklog {
   [[nodiscard]] bool is_broken() const { return is_broken_; }
   // True if the client's acknowledgements will stay in the history from `tick` on.
   [[nodiscard]] bool has_caught_up(Tick tick) const;
+  // Returns the mean payload bytes per tick of the recent deltas, or 0 before the first.
+  [[nodiscard]] double get_bytes_per_tick() const { return bytes_per_tick_; }
 
   // Returns true if a delta of `tick` against `get_newest_tick()` is to be encoded.
   bool plan_delta(Tick tick, bool is_link_idle);
@@ -56,6 +60,7 @@ class SnapshotBacklog {
 
   std::deque<Entry> entries_;
   std::size_t byte_count_ = 0;
+  double bytes_per_tick_ = 0;
   std::optional<Tick> acknowledged_tick_;
   std::optional<Tick> lost_tick_;  // Of the last delta that was found to be lost.
   Tick newest_tick_;

@@ -33,6 +33,9 @@ constexpr double kCapacityDropShare = 0.7;
 constexpr Duration kMinLevelQueueDelay = 20ms;
 constexpr Duration kLevelTolerance = 10ms;
 constexpr Duration kMaxLevelQueueDuration = 1s;
+// A retransmitting path drops nothing, and a proxy on it can buffer many seconds of snapshots. So
+// the bytes in flight are limited to a round trip and this time.
+constexpr Duration kWindowMargin = 200ms;
 
 // Returns the time from `earlier` to `later`, which are in kReportTimeUnit and wrap after 16 s.
 Duration get_elapsed(std::uint16_t earlier, std::uint16_t later) {
@@ -138,6 +141,15 @@ LinkState LinkEstimator::get_state(TimePoint now, Duration report_delay) const {
       .shard_loss_rate = shard_loss_rate_};
   state.flow = classify_flow(state);
   return state;
+}
+
+bool LinkEstimator::is_window_full(double rate) const {
+  if (!is_retransmitting_ || !previous_report_) {
+    return false;
+  }
+  return newest_sent_ - newest_reported_ >= kSentPacketCount ||
+         get_transfer_time(count_bytes(previous_sent_, get_sent(newest_sent_)), rate) >
+             base_round_trip_time_ + kWindowMargin;
 }
 
 LinkFlow LinkEstimator::classify_flow(const LinkState& state) const {

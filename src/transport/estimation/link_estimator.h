@@ -76,6 +76,9 @@ class LinkEstimator {
   // Leaves the fields of the send budget and of the sender at their defaults. The client
   // reports up to `report_delay` later than it would with a datagram in each tick.
   [[nodiscard]] LinkState get_state(TimePoint now, Duration report_delay = {}) const;
+  // True if the path retransmits, and the bytes without a report would take far more than a round
+  // trip at `rate`.
+  [[nodiscard]] bool is_window_full(double rate) const;
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
   [[nodiscard]] PacketNumber get_reported_packet() const { return newest_reported_; }
   // Returns when the newest reported datagram was sent, or nullopt if there has been no report.

@@ -59,6 +59,7 @@ struct LinkState {
   bool has_event_backlog = false;
   bool has_message_credit = true;  // Datagrams without a snapshot have not used up their share.
   bool has_unsent_shards = false;
+  bool is_window_full = false;    // So many bytes lack a report that no further shard may be sent.
   bool alternates_paths = false;  // A second path takes every second snapshot.
 
   // False if the link's rate changes faster than the budget can follow, and its queue does not

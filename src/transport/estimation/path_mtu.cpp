@@ -18,8 +18,6 @@ constexpr int kBaseSizeFailureCount = 2;
 constexpr int kMinSizeFailureCount = 24;
 // The pauses after consecutive failures of a larger probe. The last is RFC 8899's raise timer.
 constexpr auto kSearchPauses = std::to_array<Duration>({250ms, 1s, 4s, 16s, 64s, 600s});
-// This many failed probes of the next size, over 5 s, rule out the base size.
-constexpr int kConclusiveSearchFailureCount = 4;
 
 // Returns how far `report` is past packet `number`, which is negative for a later packet.
 int get_report_distance(const LinkReport& report, std::uint16_t number) {
@@ -33,12 +31,6 @@ bool has_arrived(const LinkReport& report, std::uint16_t number) {
 }
 
 }  // namespace
-
-std::size_t PathMtu::get_plausible_datagram_size() const {
-  return kDatagramSizes[search_failure_count_ < kConclusiveSearchFailureCount
-                            ? std::max(size_index_, kBaseIndex)
-                            : size_index_];
-}
 
 bool PathMtu::is_below_minimum() const {
   return confirmation_failure_count_ >= kMinSizeFailureCount;

@@ -29,9 +29,6 @@ class PathMtu {
     const std::size_t size = kDatagramSizes[size_index_];
     return is_overdue_ || has_black_hole() ? std::min(size, kBaseDatagramBytes) : size;
   }
-  // Returns a size of at least `get_datagram_size()` that probes have not ruled out for seconds.
-  // An overflowing queue can look like a black hole for a shorter time.
-  [[nodiscard]] std::size_t get_plausible_datagram_size() const;
   // True if small datagrams arrive, and for seconds none of kMinDatagramBytes has.
   [[nodiscard]] bool is_below_minimum() const;
 

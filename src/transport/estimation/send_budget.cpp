@@ -30,6 +30,8 @@ constexpr Duration kMaxReorderDelay = 60ms;
 constexpr double kMaxOutageDeliveryShare = 0.6;
 constexpr double kOverrunFactor = 3;
 constexpr double kOverflowDecrease = 0.7;  // Per sample.
+// Well below the half of its shards that a long transfer can lose.
+constexpr double kMaxTransferLossRate = 0.25;
 // The share of the measured capacity at which the rate settles.
 constexpr double kCapacityShare = 0.95;
 // Snapshots use only this fraction of the capacity, because a queue is detected a round trip late.
@@ -116,6 +118,13 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
           : kSevereOverflowLossRate;
   if (is_overrun && sample.burst_rate > 0) {
     rate_ = std::min(rate_, sample.burst_rate);
+    if (was_limited_ && estimator.get_shard_loss_rate() > kMaxTransferLossRate &&
+        sample.delivery_rate < (1 - kMaxTransferLossRate) * sample.send_rate &&
+        sample.burst_rate > 2 * sample.delivery_rate && rate_ > kInitialRate / 2) {
+      // The queue holds much less than the link carries in a tick.
+      rate_ *= kOverflowDecrease;
+      growth_ = kMinGrowth;
+    }
   } else if (sample.burst_rate == 0 && estimator.get_shard_loss_rate() > max_loss_rate &&
              sample.delivery_rate < (1 - kOverflowLossRate) * sample.send_rate) {
     // No two shards of a burst arrive, so only the loss shows that the rate is too high.
