@@ -25,6 +25,15 @@ const ObservedConfiguration* find_stable_configuration(const TrackedMatch& match
   return is_stable ? last : nullptr;
 }
 
+// A late primary makes up a missed snapshot, which interrupts an interval for about 150 ms.
+bool was_at_minimum_rate(const TrackedClient& client, TimePoint time) {
+  const auto overlaps = [&](Duration start, Duration end) {
+    return TimeInterval{time + start, time + end}.overlaps_any(client.minimum_rate_intervals);
+  };
+  return overlaps(0s, kMaxSendDelay) ||
+         (overlaps(-kMaxSendDelay, 0s) && overlaps(0s, 2 * kMaxSendDelay));
+}
+
 }  // namespace
 
 bool had_minimum_rate(const RunState& state, const NodeRefusal& refusal) {
@@ -43,9 +52,8 @@ bool had_minimum_rate(const RunState& state, const NodeRefusal& refusal) {
         find_stable_configuration(*client.match, observation);
     if (configuration != nullptr &&
         configuration->replicas.front().node_index == refusal.node_index) {
-      const TimeInterval deadline{refusal.time, refusal.time + kMaxSendDelay};
       balances[configuration->primary_worker_id] +=
-          deadline.overlaps_any(client.minimum_rate_intervals) ? 1 : -1;
+          was_at_minimum_rate(client, refusal.time) ? 1 : -1;
     }
   }
   // Any worker of the node may have refused, also one that has no client.
