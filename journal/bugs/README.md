@@ -335,6 +335,7 @@
 - [A creation with players followed no failover](creation-roster-without-incarnation.md)
 - [The list kept an old `free_seat_count` while the primary's node lacked the store](stale-free-seats.md)
 - [The upgrade raised `saved_tick` within one `result_revision`](upgrade-raises-saved-tick.md)
+- [An unresolved match that was acknowledged and then ended never offered its result](acknowledged-before-the-end.md)
 - [A request that raced a manual deletion missed recovery mode](request-races-deletion.md)
 - [A deletion with a SQLite tool kept recovery mode on](sqlite-deletion-leaves-children.md)
 - [With over 64 snapshots in flight, chained snapshots were undecodable](long-chain-stale-baseline.md)

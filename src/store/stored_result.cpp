@@ -162,7 +162,10 @@ bool MergedCopies::has_content_of(const MergedCopies& later) const {
   const auto get_content = [](const StoredResult& value) {
     return std::tie(value.is_over, value.result, value.event_count, value.missing_events);
   };
-  return get_content(result) == get_content(later.result) &&
+  // Only the record tells that a copy's last frame is the end of the match.
+  const bool confirms_end =
+      result.is_over && phase != MatchPhase::kEnded && later.phase == MatchPhase::kEnded;
+  return !confirms_end && get_content(result) == get_content(later.result) &&
          (term == later.term || common_event_count >= result.event_count) &&
          (result.saved_tick >= later.result.saved_tick ||
           result.saved_event_count >= result.event_count);

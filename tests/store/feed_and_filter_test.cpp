@@ -105,6 +105,36 @@ TEST_P(StoreFeedTest, ResultThatIsAcknowledgedBeforeAnyReadReachesOnlyThoseWhoIn
   EXPECT_THAT(read_feed(feed), ElementsAre("b", "a"));
 }
 
+// The last frame has no event and is not known as saved, so the unresolved result omits its text.
+class UnsavedEndTest : public StoreFeedTest {
+ protected:
+  void read_unresolved_result() {
+    ResultCopy copy = make_final_copy(1, 5);
+    copy.position.tick = 6;
+    upload_copy(running, copy);
+    call(StoreRecordRead{"m", running.incarnation, get_match().result_revision, kHasUnreadResult});
+  }
+};
+
+TEST_P(UnsavedEndTest, AcknowledgedUnresolvedMatchIsOfferedAgainWhenItEnds) {
+  read_unresolved_result();
+  call(StoreAcknowledge{.match_id = "m", .is_unresolved = true});
+  report_match({"m", 3, ended});
+  ASSERT_THAT(read_feed(feed), ElementsAre("m"));
+  ASSERT_TRUE(page.entries[0].result);
+  EXPECT_EQ(page.entries[0].result->result, make_final_copy(1, 5).result);
+  EXPECT_THAT(read_payloads(), testing::SizeIs(5));
+}
+
+TEST_P(UnsavedEndTest, ReadBeforeTheEndDoesNotAllowAPlainAcknowledgement) {
+  read_unresolved_result();
+  report_match({"m", 3, ended});
+  EXPECT_EQ(get_code(StoreAcknowledge{"m"}), StatusCode::kFailedPrecondition);
+}
+
+INSTANTIATE_TEST_SUITE_P(All, UnsavedEndTest, testing::Values("Memory", "Postgres"),
+                         [](const auto& test) { return test.param; });
+
 TEST_P(StoreFeedTest, UnresolvedMatchWaitsForTheEndOfRecoveryMode) {
   report_match({"m", 1, running, MatchActivity::kUnresolved});
   advance_time(kUploadGracePeriod + 10ms);
