@@ -12,7 +12,9 @@
 namespace tickwire {
 namespace {
 
-constexpr std::size_t kPagesPerQuery = 4;
+constexpr std::size_t kMinPagesPerQuery = 4;
+constexpr std::size_t kMaxPagesPerQuery = 32;
+constexpr std::size_t kEstimatedEventsPerPage = 1000;
 constexpr unsigned kUnreadParts = kHasUnreadResult | kHasUnreadEvents;
 
 bool has_newer_record(const MatchReport& report, const MatchRow& row) {
@@ -116,7 +118,9 @@ std::vector<StoredEvent> LockedMatch::read_events(const StoreReadEvents& request
         R"(SELECT first_event, events FROM tickwire_event_pages
            WHERE match_id = $1 AND ordinal = $2 AND upload_index = $3 AND end_event > $4
            ORDER BY end_event LIMIT $5)",
-        request.match_id, row_.ordinal, source->copy_index, next, kPagesPerQuery);
+        request.match_id, row_.ordinal, source->copy_index, next,
+        std::clamp((request.limit - events.size()) / kEstimatedEventsPerPage, kMinPagesPerQuery,
+                   kMaxPagesPerQuery));
     EventLog log(pages.empty() ? next : std::get<0>(pages.front()));
     const bool is_intact = std::ranges::all_of(pages, [&](const auto& page) {
       return std::get<0>(page) == log.get_next_sequence() && log.load(std::get<1>(page));

@@ -1,4 +1,5 @@
 // Backlogs of results with a store that is far away, or that fails for one match.
+#include "node/services/event_page.h"
 #include "node/upload_fixture.h"
 
 namespace tickwire::test {
@@ -60,6 +61,29 @@ TEST_F(DistantStoreTest, MatchWhoseRequestsTimeOutBlocksNoOther) {
   });
   cluster->run_for(60s);
   EXPECT_EQ(count_complete_results(kMatchCount), kMatchCount - 1);
+}
+
+TEST_F(DistantStoreTest, LargePageOfAResultTakesFewRoundTrips) {
+  constexpr std::size_t kLimit = 20'000;
+  play_match();
+  emit_storms(30);
+  call<AppliedTick>(EndMatchRequest{"m"});
+  cluster->run_for(5s);
+  cluster->get_store().set_round_trip_time(40ms);
+  const TimePoint start_time = cluster->get_time();
+  std::size_t byte_count = 0;
+  EventSequence next_sequence = 1;
+  for (bool is_last_page = false; !is_last_page;) {
+    const auto page = call<EventPage>(ReadEventsRequest{"m", next_sequence, kLimit});
+    ASSERT_LE(page.events.size(), kLimit);
+    for (const SavedEvent& saved : page.events) {
+      ASSERT_EQ(saved.event.sequence, next_sequence++);
+      byte_count += EventPageBuilder::count_bytes(saved);
+    }
+    is_last_page = page.is_last_page;
+  }
+  EXPECT_EQ(next_sequence - 1, get_store_data().execute(StoreGetMatch{"m"})->result.event_count);
+  EXPECT_GT(static_cast<double>(byte_count) / to_seconds(cluster->get_time() - start_time), 5e5);
 }
 
 TEST_F(DistantStoreTest, NodeDeletesAllPagesOfALargeAcknowledgedResult) {

@@ -76,6 +76,37 @@ TEST_F(WaitingRequestTest, FeedOmitsAResultThatWasAcknowledgedBeforeTheRequest) 
   EXPECT_THAT(wait_for_page<CompletionPage>(5s, 2).completions, IsEmpty());
 }
 
+TEST_F(WaitingRequestTest, EventReadFailsIfTheResultWasAcknowledgedBeforeTheRequest) {
+  call<AppliedTick>(EndMatchRequest{"m"});
+  cluster->run_for(1s);
+  cluster->get_store().set_interceptor([](int /*node_index*/, const StoreRequest& request) {
+    return StoreRequestFault{.response_delay =
+                                 std::holds_alternative<StoreReadEvents>(request) ? 500ms : 0ms};
+  });
+  submit_requests(make_echo_read(2s));
+  cluster->run_for(100ms);
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  submit_requests(make_echo_read(2s));
+  ASSERT_TRUE(cluster->run_until([&] { return responses.size() == 2; }, 5s));
+  EXPECT_EQ(responses[0].status.get_code(), StatusCode::kOk);
+  EXPECT_EQ(responses[1].status.get_code(), StatusCode::kNotFound);
+}
+
+TEST_F(WaitingRequestTest, EventReadFindsAMatchThatWasCreatedBeforeTheRequest) {
+  const ReadEventsRequest request{.match_id = "new", .wait_time = 2s};
+  cluster->get_store().set_interceptor([this](int sender_index, const StoreRequest& /*request*/) {
+    return StoreRequestFault{.response_delay = sender_index == node_index ? 800ms : 0ms};
+  });
+  submit_requests(request);
+  cluster->run_for(300ms);
+  call<MatchStatus>(CreateMatchRequest{make_test_spec("new")},
+                    (node_index + 1) % cluster->get_node_count());
+  ASSERT_THAT(responses, IsEmpty());
+  submit_requests(request);
+  ASSERT_TRUE(cluster->run_until([&] { return responses.size() == 2; }, 10s));
+  EXPECT_EQ(responses[1].status.get_message(), "");
+}
+
 TEST_F(WaitingRequestTest, CopiesOfOneFeedPageAreBoundedInBytes) {
   constexpr std::size_t kRequestCount = 200;
   MatchConfig record;

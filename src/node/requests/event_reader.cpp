@@ -23,6 +23,13 @@ bool has_successor(const EventPage& page) {
                                   2 * byte_count > EventPageBuilder::kMaxPageBytes);
 }
 
+// False for a running match's saved events, which never change, and for an error that is retried.
+bool may_become_outdated(const ControlResponse& response) {
+  const auto* const page = std::get_if<EventPage>(&response.body);
+  return page != nullptr ? page->result_revision > 0 || page->is_last_page
+                         : response.status.get_code() != StatusCode::kUnavailable;
+}
+
 std::optional<std::uint16_t> parse_type_index(const std::string& text) {
   std::uint16_t index = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), index);
@@ -70,8 +77,7 @@ Result<bool> EventReader::Waiter::append_events(const EventPage& source,
   has_read = true;
   page.result_revision = source.result_revision;
   page.may_lack_events = source.may_lack_events;
-  const std::size_t max_byte_count =
-      EventPageBuilder::kMaxPageBytes * std::max(limit, kMaxPageSize) / kMaxPageSize;
+  const std::size_t max_byte_count = EventPageBuilder::get_max_byte_count(limit);
   for (const SavedEvent& saved : source.events) {
     if (types.empty() || std::ranges::count(*indices, saved.event.type.index) > 0) {
       if (page.events.size() == limit || byte_count >= max_byte_count) {
@@ -126,28 +132,30 @@ void EventReader::handle_request(const ReadEventsRequest& request,
                                 .limit = request.limit,
                                 .types = request.types,
                                 .is_decoded = request.is_decoded,
-                                .page = {.next_sequence = request.first_sequence}})) {
+                                .page = {.next_sequence = request.first_sequence},
+                                .last_stale_read = last_read_number_})) {
     start_read(key, 0s);
   }
 }
 
-void EventReader::start_read(const Key& key, Duration hold_time, TimePoint deadline) {
+void EventReader::start_read(const Key& key, Duration hold_time, TimePoint deadline,
+                             std::size_t limit) {
   if (!waiters_.has_waiters(key)) {
     waiters_.take_group(key);
     return;
   }
-  forward_read(
-      {key.match_id,
-       key.sequence,
-       kMaxPageSize,
-       key.incarnation,
-       key.result_revision,
-       hold_time,
-       {},
-       false,
-       key.is_read_only},
-      /*is_internal=*/true, deadline,
-      std::bind_front(&EventReader::handle_page, this, key, context_.get_now() + hold_time));
+  forward_read({key.match_id,
+                key.sequence,
+                limit,
+                key.incarnation,
+                key.result_revision,
+                hold_time,
+                {},
+                false,
+                key.is_read_only},
+               /*is_internal=*/true, deadline,
+               std::bind_front(&EventReader::handle_page, this, key, ++last_read_number_,
+                               context_.get_now() + hold_time));
 }
 
 void EventReader::forward_read(const ReadEventsRequest& request, bool is_internal,
@@ -183,13 +191,14 @@ void EventReader::forward_read(const ReadEventsRequest& request, bool is_interna
 }
 
 // `retry_time` paces the reads that nobody holds, such as those of an unresolved match.
-void EventReader::handle_page(const Key& key, TimePoint retry_time, const ControlResponse& response,
-                              const std::string& build) {
+void EventReader::handle_page(const Key& key, std::uint64_t read_number, TimePoint retry_time,
+                              const ControlResponse& response, const std::string& build) {
   const auto* const page = std::get_if<EventPage>(&response.body);
   const EventLayouts* const layouts = event_types_.find_layouts(build);
   if (page != nullptr && layouts == nullptr && key.needs_layouts) {
     event_types_.load_layouts(build, [=, this](const Status& status) {
-      handle_page(key, retry_time, status.is_ok() ? response : ControlResponse{status}, build);
+      handle_page(key, read_number, retry_time, status.is_ok() ? response : ControlResponse{status},
+                  build);
     });
     return;
   }
@@ -198,7 +207,15 @@ void EventReader::handle_page(const Key& key, TimePoint retry_time, const Contro
   next_key.sequence += page != nullptr ? page->events.size() : 0;
   bool is_new_group = false;
   TimePoint scan_deadline = kNever;  // A waiter cannot finish while a read of its scan is pending.
+  std::size_t scan_limit = kMaxPageSize;
+  bool needs_new_read = false;
   for (auto& [id, waiter] : waiters_.take_group(key)) {
+    // The match may have been created, or its result changed, between the read and the request.
+    if (read_number <= waiter.last_stale_read && may_become_outdated(response)) {
+      std::ignore = waiters_.return_waiter(key, id, std::move(waiter));
+      needs_new_read = true;
+      continue;
+    }
     const Result<bool> can_continue = page != nullptr
                                           ? waiter.append_events(*page, layouts)
                                           : response.status.get_code() == StatusCode::kUnavailable;
@@ -207,12 +224,19 @@ void EventReader::handle_page(const Key& key, TimePoint retry_time, const Contro
     } else if (*can_continue && ((is_scanning && context_.get_now() < waiter.scan_end_time) ||
                                  (waiter.page.events.empty() && !waiters_.has_expired(waiter)))) {
       scan_deadline = std::min(scan_deadline, waiter.end_time + kRequestTimeout);
+      // A read of the store takes several round trips, whatever its size.
+      if (is_scanning && page->result_revision > 0) {
+        scan_limit = std::max(scan_limit, waiter.limit - waiter.page.events.size());
+      }
       is_new_group |= waiters_.return_waiter(next_key, id, std::move(waiter));
     } else {
       waiter.finish(response.status);
     }
   }
-  if (!is_new_group) {
+  if (needs_new_read) {
+    start_read(key, 0s);
+  }
+  if (!is_new_group || (needs_new_read && next_key == key)) {
     return;
   }
   TimePoint time = context_.get_now();
@@ -221,7 +245,8 @@ void EventReader::handle_page(const Key& key, TimePoint retry_time, const Contro
     time = std::max(time + kMinReadInterval, next_key == key ? retry_time : time);
   }
   context_.scheduler.run_at(time, [=, this] {
-    is_scanning ? start_read(next_key, 0s, scan_deadline) : start_read(next_key, kMaxHoldTime);
+    is_scanning ? start_read(next_key, 0s, scan_deadline, scan_limit)
+                : start_read(next_key, kMaxHoldTime);
   });
 }
 

@@ -39,6 +39,7 @@ class EventReader {
     std::vector<std::string> types;
     bool is_decoded = false;
     EventPage page;
+    std::uint64_t last_stale_read = 0;  // The reads up to this number started before the request.
     std::size_t byte_count = 0;
     bool has_read = false;
 
@@ -52,9 +53,10 @@ class EventReader {
 
   void forward_read(const ReadEventsRequest& request, bool is_internal, TimePoint deadline,
                     ReadCallback respond);
-  void start_read(const Key& key, Duration hold_time, TimePoint deadline = kNever);
-  void handle_page(const Key& key, TimePoint retry_time, const ControlResponse& response,
-                   const std::string& build);
+  void start_read(const Key& key, Duration hold_time, TimePoint deadline = kNever,
+                  std::size_t limit = kMaxPageSize);
+  void handle_page(const Key& key, std::uint64_t read_number, TimePoint retry_time,
+                   const ControlResponse& response, const std::string& build);
 
   ServiceContext& context_;
   MatchLocator& locator_;
@@ -62,6 +64,7 @@ class EventReader {
   EventReadQueue queue_{context_.scheduler};
   EventTypeCache event_types_{context_};
   std::uint64_t last_unshared_id_ = 0;
+  std::uint64_t last_read_number_ = 0;
 };
 
 }  // namespace tickwire

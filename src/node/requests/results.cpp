@@ -72,7 +72,7 @@ Result<EventPage> make_event_page(const ReadEventsRequest& request, const MatchL
                         gap.end - 1, request.match_id);
     }
   }
-  EventPageBuilder builder(request.limit);
+  EventPageBuilder builder(request.limit, EventPageBuilder::get_max_byte_count(request.limit));
   for (StoredEvent& event : events) {
     if (event.event.sequence >= event_end ||
         !builder.add_saved_event({std::move(event.event), event.audience})) {
@@ -131,7 +131,7 @@ void read_events(ServiceContext& context, const ReadEventsRequest& request, Inca
                  bool is_internal_read, const Callback<ControlResponse>& respond) {
   context.store.submit(
       StoreReadEvents{request.match_id, incarnation, request.first_sequence, request.limit,
-                      EventPageBuilder::kMaxPageBytes},
+                      EventPageBuilder::get_max_byte_count(request.limit)},
       [&context, request, is_internal_read, respond](Result<StoredEvents> stored) {
         Result<EventPage> page =
             stored.is_ok() ? make_event_page(request, stored->lookup, std::move(stored->events))

@@ -10,7 +10,14 @@ class EventPageBuilder {
  public:
   static constexpr std::size_t kMaxPageBytes = 65536;
 
-  explicit EventPageBuilder(std::size_t limit) : limit_(limit) {}
+  // A page that no peer message carries may have a higher `max_byte_count`.
+  explicit EventPageBuilder(std::size_t limit, std::size_t max_byte_count = kMaxPageBytes)
+      : limit_(limit), max_byte_count_(max_byte_count) {}
+
+  // Returns the size of the page that answers a backend's request with `limit`.
+  static std::size_t get_max_byte_count(std::size_t limit) {
+    return kMaxPageBytes * std::max(limit, kMaxPageSize) / kMaxPageSize;
+  }
 
   static std::size_t count_bytes(const SavedEvent& saved) {
     return saved.event.payload.size() + kEventOverheadBytes;
@@ -23,7 +30,7 @@ class EventPageBuilder {
   bool add_saved_event(SavedEvent saved) {
     byte_count_ += count_bytes(saved);
     page_.events.push_back(std::move(saved));
-    return page_.events.size() < limit_ && byte_count_ < kMaxPageBytes;
+    return page_.events.size() < limit_ && byte_count_ < max_byte_count_;
   }
   EventPage take_page() { return std::move(page_); }
 
@@ -31,6 +38,7 @@ class EventPageBuilder {
   static constexpr std::size_t kEventOverheadBytes = 24;
 
   std::size_t limit_;
+  std::size_t max_byte_count_;
   std::size_t byte_count_ = 0;
   EventPage page_;
 };
