@@ -338,6 +338,7 @@
 - [An unresolved match that was acknowledged and then ended never offered its result](acknowledged-before-the-end.md)
 - [A read of events got the answer of an older read](event-read-shares-older-read.md)
 - [A result was read slowly from a distant store](slow-read-of-distant-result.md)
+- [A token from after a kick by the game counted as revoked (partly open)](token-after-kick-by-game.md)
 - [A request that raced a manual deletion missed recovery mode](request-races-deletion.md)
 - [A deletion with a SQLite tool kept recovery mode on](sqlite-deletion-leaves-children.md)
 - [With over 64 snapshots in flight, chained snapshots were undecodable](long-chain-stale-baseline.md)

@@ -337,6 +337,11 @@ bool Replica::may_resume_match(Duration max_stall, TimePoint now) const {
          !state.log.get_last_position().is_final && now - state.release_time <= max_stall;
 }
 
+bool Replica::may_lack_frames(TimePoint now) const {
+  const Standby* const standby = implementation_->get_standby();
+  return standby != nullptr && standby->may_lack_frames(now);
+}
+
 Term Replica::get_term() const { return get_config().term; }
 
 const MatchConfig& Replica::get_config() const { return implementation_->get_state().config; }

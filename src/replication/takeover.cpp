@@ -138,6 +138,11 @@ bool Takeover::is_candidate() const {
          (proposal != nullptr && proposal->primary.id == state_.get_id());
 }
 
+bool Takeover::may_lack_frames(TimePoint now) const {
+  return peer_ &&
+         (peer_->log ? get_longest_tick() > state_.log.get_last_tick() : is_peer_answering(now));
+}
+
 void Takeover::send_queries(TimePoint now) {
   query_time_ = now + std::clamp((now - start_time_) / 16, kMinQueryInterval, kMaxQueryInterval);
   if (std::optional<Peer>& peer = get_other_standby()) {

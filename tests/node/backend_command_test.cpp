@@ -1,6 +1,7 @@
 // What the backend may rely on after a command, a kick or an abort, and for a match it never uses.
 #include "match/match_id.h"
 #include "node/cluster_fixture.h"
+#include "support/known_failure.h"
 #include "transport/connect_token.h"
 
 namespace tickwire::test {
@@ -26,13 +27,13 @@ class PurchaseGame : public TestGame {
 
 class BackendCommandTest : public ClusterTest {
  protected:
-  void start_match(int node_count = 6, bool is_deterministic = true) {
+  void start_match(int node_count = 6, bool is_deterministic = true, double link_rtt_ms = 0) {
     game.create_match = [=](const MatchInfo& info) {
       Result<MatchSetup> setup = make_test_game<PurchaseGame>().create_match(info);
       setup->is_deterministic = is_deterministic;
       return setup;
     };
-    start_cluster({.cluster = {.node_count = node_count}});
+    start_cluster({.cluster = {.node_count = node_count, .link_rtt_ms = link_rtt_ms}});
     match = create_match("m");
     backend_node = find_uninvolved_node(match);
   }
@@ -166,6 +167,52 @@ TEST_F(BackendCommandTest, StandbyThatMissedAKickIssuesNoRevokedToken) {
   const std::string token = issue_token();
   set_paused(false);
   EXPECT_EQ(connect_with_token(token), DisconnectReason::kNone);
+}
+
+class GameKickTest : public BackendCommandTest {
+ protected:
+  // The client learns of the kick while the standby with `standby_index` lacks that tick.
+  void kick_without_standby(std::size_t standby_index, double link_rtt_ms) {
+    players.clear();
+    start_match(/*node_count=*/6, /*is_deterministic=*/true, link_rtt_ms);
+    const Client& client = join_match({"m", "alice"}).get_client();
+    cluster->run_for(1s);
+    issue_token();  // The node then knows the standbys.
+    get_node(match.standbys.at(standby_index)).set_conditions({.blocks_cluster_input = true});
+    cluster->submit_request(backend_node, SendCommandRequest{"m", "kick 0"},
+                            [](const ControlResponse&) {});
+    ASSERT_TRUE(cluster->run_until(
+        [&] { return client.get_disconnect_reason() == DisconnectReason::kKicked; }, 500ms));
+  }
+};
+
+TEST_F(GameKickTest, TokenAfterTheKickAndTheLossOfThePrimaryIsValid) {
+  for (const std::size_t standby_index : {0, 1}) {
+    for (int link_rtt_ms = 4; link_rtt_ms <= 32; link_rtt_ms += 4) {
+      SCOPED_TRACE(fmt::format("standby {}, {} ms", standby_index, link_rtt_ms));
+      kick_without_standby(standby_index, link_rtt_ms);
+      get_node(match.primary).lose_power();
+      cluster->run_for(link_rtt_ms * 1ms);
+      get_node(match.standbys.at(standby_index)).set_conditions({});
+      EXPECT_EQ(connect_with_token(issue_token()), DisconnectReason::kNone);
+    }
+  }
+}
+
+using GameKickKnownIssueTest = GameKickTest;
+
+TEST_F(GameKickKnownIssueTest, TokenOfAStandbyThatReachesNoOtherReplicaIsValid) {
+  kick_without_standby(0, /*link_rtt_ms=*/10);
+  const auto set_paused = [&](bool is_paused) {
+    get_node(match.primary).set_conditions({.is_paused = is_paused});
+    get_node(match.standbys.at(1)).set_conditions({.is_paused = is_paused});
+  };
+  set_paused(true);
+  cluster->run_for(5ms);
+  get_node(match.standbys.at(0)).set_conditions({});
+  const std::string token = issue_token();
+  set_paused(false);
+  expect_known_failure([&] { EXPECT_EQ(connect_with_token(token), DisconnectReason::kNone); });
 }
 
 TEST_F(BackendCommandTest, KickThatWaitsForAStandbyDelaysNoLaterRequest) {

@@ -340,14 +340,15 @@ class RequestServer {
   }
 
   // A token grants no seat, so it needs no working primary. Its client then waits at the replicas
-  // while the failover completes.
+  // while the failover completes. A kick in a tick that its issuer lacks would revoke it.
   void serve_token(const IssueTokenRequest& request, HostedMatch& match,
                    const Callback<ServeResponse>& respond) {
     const auto may_resume = [this, &match] {
       return match.get_replica().may_resume_match(kMaxStallWithTokens, context_.get_now());
     };
     const auto answer = [=, this, &match](bool is_confirmed) {
-      respond(is_confirmed && may_resume()
+      respond(is_confirmed && may_resume() &&
+                      !match.get_replica().may_lack_frames(context_.get_now())
                   ? ServeResponse{Outcome::kAnswered,
                                   make_token_response(request, match.get_replica(), context_)}
                   : make_unanswered_response(&match, Outcome::kNotPrimary));
