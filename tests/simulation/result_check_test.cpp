@@ -90,6 +90,34 @@ TEST_F(FinishedMatchCheckTest, OnlyADeletionBeforeTheUploadFails) {
   EXPECT_THAT(deletions.list_failures(players), ElementsAre(HasSubstr("node-0/journal")));
 }
 
+// The store serves the unsaved events of a deposed primary only after another replica's upload.
+TEST_F(FinishedMatchCheckTest, UploadedEventsJustifyADeletionOnceTheyAreServed) {
+  DeletionCheck deletions(cluster, backend.get_histories());
+  cluster.get_store().set_all_member_states(StoreMemberState::kKilled);
+  end_match();
+  const MemoryFileSystem& disk = cluster.get_node(0).get_disk();
+  const MatchExport file =
+      *export_archive(*ArchiveReader::open(disk, list_outbox_files(disk)->at(0).get_name()));
+  const EventLog& events = file.events;
+  const EventSequence event_count = events.get_next_sequence() - 1;
+  const ResultCopy copy{.replica_id = 1,
+                        .position = {.term = 0, .tick = 1},
+                        .event_count = event_count,
+                        .events = {1, event_count + 1}};
+  const MatchRecord record = cluster.get_record("m");
+  const MatchReport report{
+      .match_id = "m", .revision = record.revision, .record = record.config, .copies = {copy}};
+  ASSERT_TRUE(cluster.get_store()
+                  .get_data()
+                  .execute(StoreUploadCopy{report, 1, {{event_count, events.save_all()}}})
+                  .is_ok());
+  remove_copy(0);
+  EXPECT_THAT(deletions.list_failures(players), ElementsAre(HasSubstr("was deleted")));
+  cluster.get_store().set_all_member_states(StoreMemberState::kRunning);
+  cluster.run_for(20s);
+  EXPECT_THAT(deletions.list_failures(players), IsEmpty());
+}
+
 TEST_F(FinishedMatchCheckTest, DeletionsAfterTheAcknowledgementPass) {
   end_match();
   DeletionCheck deletions(cluster, backend.get_histories());

@@ -6,6 +6,8 @@
 
 #include "journal/outbox_file.h"
 #include "scenario/check/content_hash.h"
+#include "store/sql_transaction.h"
+#include "store/sqlite_connection.h"
 
 namespace tickwire {
 namespace {
@@ -53,7 +55,13 @@ DeletionCheck::DeletionCheck(SimulatedCluster& cluster, const BackendHistories& 
 
 std::vector<std::string> DeletionCheck::list_failures(const PlayerRecord& players) const {
   std::vector<std::string> failures;
-  for (const Deletion& deletion : deletions_) {
+  for (Deletion deletion : deletions_) {
+    if (!deletion.unserved_events.empty()) {
+      auto unjustified_events = std::exchange(deletion.events, deletion.unserved_events);
+      remove_acknowledged_events(deletion);
+      remove_stored_events(deletion);
+      deletion.events.merge(unjustified_events);
+    }
     if (deletion.events.empty()) {
       continue;
     }
@@ -101,6 +109,9 @@ void DeletionCheck::handle_unlink(const FileSystem& disk, const std::string& nam
   }
   remove_acknowledged_events(deletion);
   remove_stored_events(deletion);
+  if (!deletion.events.empty()) {
+    separate_unserved_events(deletion);
+  }
 }
 
 void DeletionCheck::Deletion::remove_event(EventSequence sequence, std::uint64_t hash) {
@@ -141,6 +152,29 @@ void DeletionCheck::remove_stored_events(Deletion& deletion) const {
       deletion.remove_event(event.sequence, hash_event(event.tick, event.type, event.payload));
     }
     next = deletion.events.upper_bound(first_sequence);
+  }
+}
+
+// No request returns these events, so this reads the pages of the finished uploads from a backup.
+void DeletionCheck::separate_unserved_events(Deletion& deletion) const {
+  const auto connection = *SqliteConnection::open(":memory:", [] { return WallTime(); });
+  connection->deserialize_database(cluster_.get_store().get_data().create_backup());
+  for (const auto& [first_event, bytes] :
+       SqlTransaction(*connection)
+           .execute<EventSequence, Bytes>(
+               R"(SELECT first_event, events FROM tickwire_event_pages
+              JOIN tickwire_uploads USING (match_id, ordinal, upload_index)
+              JOIN tickwire_matches USING (match_id, ordinal)
+              WHERE match_id = $1 AND incarnation = $2 AND is_finished = 1)",
+               deletion.summary.match_id, deletion.summary.identity.incarnation)) {
+    EventLog page(first_event);
+    check(page.load(bytes), "the store has a malformed page of events");
+    for (auto sequence = first_event; sequence < page.get_next_sequence(); ++sequence) {
+      if (const auto entry = deletion.events.find(sequence);
+          entry != deletion.events.end() && entry->second.hash == find_event_hash(page, sequence)) {
+        deletion.unserved_events.insert(deletion.events.extract(entry));
+      }
+    }
   }
 }
 

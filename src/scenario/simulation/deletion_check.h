@@ -9,7 +9,8 @@
 namespace tickwire {
 
 // A node may unlink or overwrite an outbox file only if each saved event in it is in the file that
-// replaces it, or in the store, or was read by a backend that then acknowledged the result.
+// replaces it, or in the store, or was read by a backend that then acknowledged the result. An
+// event that the store has but does not serve yet must be served or read by the end of the run.
 class DeletionCheck {
  public:
   // Observes every disk. `cluster` must not run after the check's destruction.
@@ -31,6 +32,7 @@ class DeletionCheck {
     std::string path;
     ArchiveSummary summary;
     std::map<EventSequence, DeletedEvent> events{};  // Those whose deletion nothing justifies.
+    std::map<EventSequence, DeletedEvent> unserved_events{};
 
     void remove_event(EventSequence sequence, std::uint64_t hash);
   };
@@ -39,6 +41,7 @@ class DeletionCheck {
                      const std::string& replacement_name);
   void remove_acknowledged_events(Deletion& deletion) const;
   void remove_stored_events(Deletion& deletion) const;
+  void separate_unserved_events(Deletion& deletion) const;
 
   SimulatedCluster& cluster_;
   const BackendHistories& backend_;
