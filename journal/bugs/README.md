@@ -340,6 +340,8 @@
 - [A result was read slowly from a distant store](slow-read-of-distant-result.md)
 - [A token from after a kick by the game counted as revoked (partly open)](token-after-kick-by-game.md)
 - [The deletion check reported events that the store had](deletion-check-unserved-events.md)
+- [A pruned unresolved match stays unresolved after a restore (open)](restored-row-without-voters.md)
+- [An aborted match showed a lower term than before (no bug)](aborted-record-with-earlier-term.md)
 - [A request that raced a manual deletion missed recovery mode](request-races-deletion.md)
 - [A deletion with a SQLite tool kept recovery mode on](sqlite-deletion-leaves-children.md)
 - [With over 64 snapshots in flight, chained snapshots were undecodable](long-chain-stale-baseline.md)

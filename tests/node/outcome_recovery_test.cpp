@@ -29,6 +29,46 @@ TEST_F(OutcomeRecoveryTest, ConfirmedGeneratedIdHasAnOutcomeAfterAnImmediatePowe
   EXPECT_EQ(call<MatchStatus>(GetMatchRequest{match_id}).summary.phase, MatchPhase::kAborted);
 }
 
+// A failover does not wait for the voters' disks, so the aborted record may have the earlier term.
+TEST_F(OutcomeRecoveryTest, AbortAtARecordBeforeTheLastFailoverKeepsTheSavedEvents) {
+  start_match(/*node_count=*/3);
+  const Tick tick = call<AppliedTick>(SendCommandRequest{"m", "emit"}).tick;
+  const std::size_t event_count = call<EventPage>(ReadEventsRequest{"m"}).events.size();
+  set_all_conditions({.blocks_store = true, .fsync_delay = 2s});
+  get_node(match.primary).kill();
+  cluster->run_for(500ms);
+  const int node_index = get_node_index(match.standbys.at(0));
+  ASSERT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, node_index).summary.term, 2U);
+  EXPECT_EQ(call<EventPage>(ReadEventsRequest{"m"}, node_index).events.size(), event_count);
+  restart_cluster_after_power_loss();
+  set_all_conditions({});
+  ASSERT_TRUE(wait_for_phase(MatchPhase::kAborted));
+  cluster->run_for(5s);
+  EXPECT_EQ(read_record().term, 1U);
+  EXPECT_GE(call<MatchResult>(GetResultRequest{"m"}).saved_tick, tick);
+  EXPECT_GE(call<EventPage>(ReadEventsRequest{"m"}).events.size(), event_count);
+}
+
+using PrunedVotersKnownIssueTest = VotingTest;
+
+TEST_F(PrunedVotersKnownIssueTest, RestoredRowOfAPrunedUnresolvedMatchGetsAnOutcome) {
+  start_match(/*node_count=*/6);
+  apply_to_nodes(voters, &SimulatedNode::kill);
+  ASSERT_TRUE(wait_for_phase(MatchPhase::kUnresolved));
+  ASSERT_TRUE(
+      get_store_data().execute(StoreAcknowledge{.match_id = "m", .is_unresolved = true}).is_ok());
+  cluster->run_for(90s);
+  const Bytes backup = create_backup();
+  ASSERT_EQ(get_store_data().execute(StorePrune{1min})->match_count, 1U);
+  for (const VoterEndpoint& voter : voters) {
+    get_node(voter).restart();
+    cluster->run_for(10s);
+  }
+  ASSERT_FALSE(get_store_data().execute(StoreGetMatch{"m"})->match);
+  get_store_data().restore_backup(backup);
+  expect_known_failure([&] { EXPECT_TRUE(wait_for_phase(MatchPhase::kAborted)); });
+}
+
 TEST_F(OutcomeRecoveryTest, NeedsNoStore) {
   start_match(/*node_count=*/5);
   cluster->run_for(15s);
