@@ -1,7 +1,7 @@
 # A token from after a kick by the game counted as revoked (partly open)
 
-**Suspected by** an independent, model-run test of the core, from the code. Reproduced on the simulated cluster in 4 of 16 cases
-with 4 to 32 ms between the machines, and not tried on real processes.
+**Suspected by** an independent, model-run test of the core, from the code. Reproduced on the simulated cluster, and on real
+processes with 20 ms between the machines and a backend's kick that was not confirmed yet: 8 of 8 tokens, and 0 of 8 with the fix.
 
 **How it showed.** The game kicks a player while one of two standbys lags, and the primary fails. The backend requests a new token.
 The lagging standby issues it, and the client gets `kKicked`.
