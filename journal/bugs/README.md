@@ -342,6 +342,7 @@
 - [The deletion check reported events that the store had](deletion-check-unserved-events.md)
 - [A pruned unresolved match stays unresolved after a restore (open)](restored-row-without-voters.md)
 - [An aborted match showed a lower term than before (no bug)](aborted-record-with-earlier-term.md)
+- [A backlog of large results was uploaded slowly, and stored 1.7 times](large-results-upload-twice.md)
 - [A request that raced a manual deletion missed recovery mode](request-races-deletion.md)
 - [A deletion with a SQLite tool kept recovery mode on](sqlite-deletion-leaves-children.md)
 - [With over 64 snapshots in flight, chained snapshots were undecodable](long-chain-stale-baseline.md)

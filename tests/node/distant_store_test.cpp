@@ -47,6 +47,36 @@ TEST_F(DistantStoreTest, BacklogIsUploadedAndReadAtARoundTripOf100Ms) {
   EXPECT_THAT(drain_node(cluster->get_node(0), 30s), is_success());
 }
 
+TEST_F(DistantStoreTest, NodesShareABacklogOfLargeResults) {
+  constexpr int kMatchCount = 90;
+  constexpr std::size_t kResultBytes = 300'000;  // Approximate. Most batches end inside one.
+  start_cluster({.cluster = {.node_count = 3}});
+  for (int index = 0; index < kMatchCount; ++index) {
+    MatchSpec spec = make_test_spec(fmt::format("m{}", index));
+    spec.allows_fault_injection = true;
+    call<MatchStatus>(CreateMatchRequest{spec});
+    for (int storm_index = 0; storm_index < 5; ++storm_index) {
+      call<AppliedTick>(SendCommandRequest{spec.match_id, make_event_storm_command(2500)});
+    }
+  }
+  cluster->get_store().set_interceptor([](int /*node_index*/, const StoreRequest& /*request*/) {
+    return StoreRequestFault{.drops_request = true};
+  });
+  for (int index = 0; index < kMatchCount; ++index) {
+    call<AppliedTick>(EndMatchRequest{fmt::format("m{}", index)});
+  }
+  cluster->run_for(5s);
+  set_store_path({.one_way_delay = 100ms});
+  const TimePoint deadline = cluster->get_time() + 30s;
+  while (count_complete_results(kMatchCount) < kMatchCount) {
+    ASSERT_LT(cluster->get_time(), deadline);
+    cluster->run_for(200ms);
+  }
+  EXPECT_LT(sent_bytes[0] + sent_bytes[1] + sent_bytes[2], kMatchCount * kResultBytes * 3 / 2);
+  EXPECT_LT(get_store_data().count_event_pages(),
+            kMatchCount * kResultBytes / kArchivePageBytes * 3 / 2);
+}
+
 TEST_F(DistantStoreTest, MatchWhoseRequestsTimeOutBlocksNoOther) {
   constexpr int kMatchCount = 20;
   create_backlog(kMatchCount);

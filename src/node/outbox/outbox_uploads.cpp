@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kMaxTransferCount = 4;
 constexpr std::size_t kMaxUploadBatchCount = 2;
 constexpr std::size_t kMinUploadBytes = 4096;  // For each copy of a batch.
+// The last copy of a batch can exceed this by one event.
+constexpr std::size_t kMaxBatchBytes = kMaxUploadBytes / 8 * 7;
 // A batch keeps its locks and its connection for this long, so its size adapts to the link.
 constexpr Duration kTargetUploadTime = 1s;
 
@@ -122,6 +124,10 @@ void Outbox::start_uploads() {
     return;
   }
   ++upload_batch_count_;
+  // All replicas have a backlog after an outage. This order gives each node other results to send.
+  std::ranges::stable_partition(pending_uploads_, [](const PendingUpload& upload) {
+    return upload.source.copy.replica_id == upload.entry->record.config.primary.id;
+  });
   const std::size_t max_count = std::min(upload_bytes_ / kMinUploadBytes, kMaxReportsPerRequest);
   std::vector<PendingUpload> batch;
   std::vector<std::pair<CopySource, EventSequence>> copies;
@@ -180,7 +186,7 @@ void Outbox::handle_upload_receipts(const std::vector<PendingUpload>& batch, Tim
       elapsed_time > 2 * kTargetUploadTime) {
     upload_bytes_ = std::max(upload_bytes_ / 2, kMinUploadBytes);
   } else if (elapsed_time < kTargetUploadTime) {
-    upload_bytes_ = std::min(upload_bytes_ + upload_bytes_ / 8, kMaxUploadBytes / 2);
+    upload_bytes_ = std::min(upload_bytes_ + upload_bytes_ / 8, kMaxBatchBytes);
   }
   for (std::size_t index = 0; index < batch.size(); ++index) {
     const auto& [entry, source, first_event, is_isolated] = batch[index];
@@ -192,7 +198,10 @@ void Outbox::handle_upload_receipts(const std::vector<PendingUpload>& batch, Tim
       last_upload_time_ = context_.get_now();
       entry->deletion_time = kNever;
       if (const std::optional<EventSequence> next = (*receipts)[index].next_events.front()) {
-        pending_uploads_.push_back({entry, source, *next});
+        // The store counts only finished copies, so one that others have crowded out of its batch
+        // continues at once. Large ones take turns.
+        pending_uploads_.insert(index > 0 ? pending_uploads_.begin() : pending_uploads_.end(),
+                                {entry, source, *next});
         continue;
       }
       report_event(NodeEventKind::kResultUploaded, source.file.match_id, source.file.get_name());
