@@ -351,6 +351,8 @@
 - [A hidden browser tab depended on timers to keep its seat](hidden-tab.md)
 - [A thin second path froze the view after a level load](thin-second-path.md)
 - [Open: a thin link resumes late after a failover](thin-link-after-failover.md)
+- [Under a cap, a level load stopped the views and moved the match](level-load-under-a-cap.md)
+- [A client at 5 frames per second lowered its own rate](late-read-taken-for-a-queue.md)
 - [A client at 30 frames per second got 18 snapshots from a loaded worker](polling-delay-at-low-rate.md)
 - [A match's first saved state was read from freed memory](saved-state-of-an-ended-thread.md)
 - [A match whose replicas had all lost their game stayed running](lost-games-hang-match.md)

@@ -27,6 +27,9 @@ constexpr Duration kConfirmationInterval = 100ms;
 constexpr std::size_t kBacklogStepCount = 24;
 constexpr Duration kBacklogStepInterval = Duration(1s) / 60;
 constexpr std::size_t kMaxInputDatagramCount = 6;
+// A client that misses its next deadline by more than this reports that it has read late. The
+// server allows for 30 frames per second by itself.
+constexpr Duration kMaxPollDelay = 20ms;
 
 // True if the player can return to the seat with a new token.
 bool keeps_seat(DisconnectReason reason) {
@@ -47,6 +50,7 @@ ClientSession::ClientSession(const Schema& schema, const SessionKeys& keys,
       clock_(admission_.tick_rate),
       sent_input_(inputs_.get_submitted()),
       receive_time_(now),
+      poll_time_(now),
       snapshot_time_(now),
       snapshot_gap_(6 * tick_period_) {}
 
@@ -54,8 +58,10 @@ DatagramFault ClientSession::handle_datagram(const Address& source, ByteSpan dat
                                              TimePoint now,
                                              std::optional<ReceivedSnapshot>& snapshot) {
   ReplicaChannel* channel = nullptr;
-  const Delivery delivery = replicas_.receive(
-      source, datagram, now, clock_.get_rate_estimator().correct_time(now), channel);
+  const ReceiveTime time{.local = now,
+                         .corrected = clock_.get_rate_estimator().correct_time(now),
+                         .is_late = now - poll_time_ > get_max_send_interval() + kMaxPollDelay};
+  const Delivery delivery = replicas_.receive(source, datagram, time, channel);
   if (!delivery.message) {
     return delivery.fault;
   }
@@ -215,6 +221,7 @@ ClientMessage ClientSession::make_message() const {
 }
 
 void ClientSession::send_datagrams(PathSinks sinks, TimePoint now) {
+  poll_time_ = now;
   if (now >= get_timeout_time()) {
     end(DisconnectReason::kTimedOut);
   }
@@ -302,13 +309,16 @@ Duration ClientSession::get_min_input_interval() const {
          static_cast<std::int64_t>(inputs_.get_pending_count() / kBacklogStepCount);
 }
 
+Duration ClientSession::get_max_send_interval() const {
+  return std::max(tick_period_ * inputs_per_datagram_ + tick_period_ / 2, get_min_input_interval());
+}
+
 TimePoint ClientSession::get_send_time(const ReplicaChannel& channel) const {
   if (&channel == &replicas_.get_primary()) {
     // Without enough new inputs, acknowledgements and repeats still leave.
-    const Duration interval = inputs_.get_submitted() >= sent_input_ + inputs_per_datagram_
-                                  ? 0s
-                                  : tick_period_ * inputs_per_datagram_ + tick_period_ / 2;
-    return channel.get_send_time(std::max(interval, get_min_input_interval()));
+    return channel.get_send_time(inputs_.get_submitted() >= sent_input_ + inputs_per_datagram_
+                                     ? get_min_input_interval()
+                                     : get_max_send_interval());
   }
   const TimePoint keep_alive_time = channel.get_send_time(
       channel.is_confirmed()

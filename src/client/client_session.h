@@ -65,6 +65,8 @@ class ClientSession {
   [[nodiscard]] TimePoint get_probe_start_time() const;
   [[nodiscard]] TimePoint get_timeout_time() const;
   [[nodiscard]] Duration get_min_input_interval() const;
+  // Returns the longest time between two datagrams to the primary, for a client that runs on time.
+  [[nodiscard]] Duration get_max_send_interval() const;
   [[nodiscard]] TimePoint get_send_time(const ReplicaChannel& channel) const;
 
   Admission admission_;
@@ -89,6 +91,7 @@ class ClientSession {
   Tick newest_message_tick_ = 0;
   // Of the last message that was a reply, or had a link status.
   TimePoint receive_time_;
+  TimePoint poll_time_;      // Of the last call of `send_datagrams`.
   TimePoint snapshot_time_;  // Of the last newer snapshot.
   Duration snapshot_gap_;    // Smoothed.
   bool is_stalled_ = false;

@@ -11,13 +11,13 @@ constexpr int kMaxUnansweredCount = 30;
 
 }  // namespace
 
-Delivery ReplicaChannel::receive(const Address& source, ByteSpan datagram, TimePoint now,
-                                 TimePoint corrected_time) {
+Delivery ReplicaChannel::receive(const Address& source, ByteSpan datagram,
+                                 const ReceiveTime& time) {
   ReplicaPath* const path = get_path_index(datagram) == 0 ? &first_path_ : second_path_.get();
   if (path == nullptr) {
     return {.fault = DatagramFault::kForged};
   }
-  Delivery delivery = path->receive(source, datagram, now, corrected_time);
+  Delivery delivery = path->receive(source, datagram, time);
   if (delivery.message && delivery.message->term == 0 && delivery.message->path_challenge) {
     path->handle_challenge(*delivery.message->path_challenge);
     request_send();

@@ -21,8 +21,7 @@ class ReplicaChannel {
 
   // Passes `datagram` to the path that its header names, and answers a path challenge in it from
   // the next datagram on. See ReplicaPath::receive.
-  Delivery receive(const Address& source, ByteSpan datagram, TimePoint now,
-                   TimePoint corrected_time);
+  Delivery receive(const Address& source, ByteSpan datagram, const ReceiveTime& time);
   // Sends a copy of `message` on each path.
   void send(const ClientMessage& message, PathSinks sinks, TimePoint now);
 

@@ -29,8 +29,8 @@ ReplicaPath::ReplicaPath(const SessionKeys& keys, const ReplicaAddress& replica,
                          std::size_t path_index)
     : replica_(replica), cipher_(keys, replica.id, PacketCipher::Side::kClient, path_index) {}
 
-Delivery ReplicaPath::receive(const Address& source, ByteSpan datagram, TimePoint now,
-                              TimePoint corrected_time) {
+Delivery ReplicaPath::receive(const Address& source, ByteSpan datagram, const ReceiveTime& time) {
+  const TimePoint now = time.local;
   const OpenedPacket packet = cipher_.open(datagram, plaintext_);
   if (packet.fault != DatagramFault::kNone) {
     return {.fault = packet.fault};
@@ -50,10 +50,12 @@ Delivery ReplicaPath::receive(const Address& source, ByteSpan datagram, TimePoin
   }
   ++received_count_;
   receive_time_ = now;
-  if (cipher_.accept(packet.number) && type != PacketType::kLaterShard) {
+  // After a late read, only the newest datagram has not waited long in the socket.
+  if (cipher_.accept(packet.number) && (type != PacketType::kLaterShard || time.is_late)) {
     report_ = {.packet_number = static_cast<std::uint16_t>(packet.number),
-               .receive_time = to_report_time(corrected_time),
-               .received_count = received_count_};
+               .receive_time = to_report_time(time.corrected),
+               .received_count = received_count_,
+               .is_read_late = time.is_late};
     reported_number_ = packet.number;
     report_time_ = now;
   }
@@ -108,7 +110,7 @@ void ReplicaPath::send(ClientMessage message, bool needs_answer, PacketCipher& u
     report_->hold_time = static_cast<std::uint8_t>(
         std::clamp<std::int64_t>((now - report_time_) / kReportTimeUnit, 0, 255));
     report_->idle_time = static_cast<std::uint8_t>(
-        std::clamp<std::int64_t>((now - receive_time_) / kIdleTimeUnit, 0, 255));
+        std::clamp<std::int64_t>((now - receive_time_) / kIdleTimeUnit, 0, kMaxIdleTimeReport));
     report_->received_mask = cipher_.get_received_mask(reported_number_);
     report_->is_snapshot_complete =
         reported_number_ >= complete_start_ && reported_number_ <= complete_last_;

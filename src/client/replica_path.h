@@ -16,15 +16,20 @@ struct Delivery {
   std::optional<ByteSpan> snapshot;  // Set, with `message`, if the datagram completed one.
 };
 
+// When a datagram was read.
+struct ReceiveTime {
+  TimePoint local;
+  // `local` at the rate of the server's clock, which would take drift for a queue.
+  TimePoint corrected;
+  bool is_late = false;  // The client has not run for a while, so the datagram may be much older.
+};
+
 class ReplicaPath {
  public:
   ReplicaPath(const SessionKeys& keys, const ReplicaAddress& replica, std::size_t path_index);
 
   // `source` is one of the replica's addresses.
-  // `corrected_time` is `now` at the rate of the server's clock, which would take drift for a
-  // queue.
-  Delivery receive(const Address& source, ByteSpan datagram, TimePoint now,
-                   TimePoint corrected_time);
+  Delivery receive(const Address& source, ByteSpan datagram, const ReceiveTime& time);
   // Adds the report and the path response to `message`, and seals it with `uplink_cipher`. While it
   // `needs_answer`, it also goes to the replica's other address. The address that answers first is
   // kept. A primary's data is no answer, because it is also sent to a client that is not heard.

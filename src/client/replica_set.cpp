@@ -29,13 +29,13 @@ void ReplicaSet::follow_primary_family() {
   }
 }
 
-Delivery ReplicaSet::receive(const Address& source, ByteSpan datagram, TimePoint now,
-                             TimePoint corrected_time, ReplicaChannel*& channel) {
+Delivery ReplicaSet::receive(const Address& source, ByteSpan datagram, const ReceiveTime& time,
+                             ReplicaChannel*& channel) {
   // An address can appear twice while a replica is being replaced on the same worker.
   for (const std::unique_ptr<ReplicaChannel>& candidate : channels_) {
     if (candidate->get_replica().has_address(source)) {
       const Address primary_address = primary_->get_replica(get_path_index(datagram)).address;
-      Delivery delivery = candidate->receive(source, datagram, now, corrected_time);
+      Delivery delivery = candidate->receive(source, datagram, time);
       if (primary_->get_replica(get_path_index(datagram)).address != primary_address) {
         follow_primary_family();
       }

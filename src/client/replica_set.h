@@ -18,8 +18,8 @@ class ReplicaSet {
 
   // Opens `datagram` on the channel that has the address `source`. Sets `channel` unless there is a
   // fault. See ReplicaChannel::receive.
-  Delivery receive(const Address& source, ByteSpan datagram, TimePoint now,
-                   TimePoint corrected_time, ReplicaChannel*& channel);
+  Delivery receive(const Address& source, ByteSpan datagram, const ReceiveTime& time,
+                   ReplicaChannel*& channel);
 
   // Makes `channel` the primary if `term` is higher than any before.
   void follow_term(ReplicaChannel& channel, Term term);

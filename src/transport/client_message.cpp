@@ -6,6 +6,7 @@ namespace tickwire {
 namespace {
 
 constexpr std::uint8_t kSnapshotCompleteFlag = kMaxShardLossReport + 1;
+constexpr std::uint8_t kReadLateFlag = kMaxIdleTimeReport + 1;
 
 void write_event_ranges(const ClientMessage& message, ByteWriter& writer) {
   writer.write_varint(message.event_ranges.size());
@@ -43,7 +44,9 @@ void read_report(ByteReader& reader, LinkReport& report) {
   report.shard_loss_rate = shard_state & kMaxShardLossReport;
   report.is_snapshot_complete = (shard_state & kSnapshotCompleteFlag) != 0;
   report.burst_rate = reader.read_fixed<std::uint16_t>();
-  report.idle_time = reader.read_fixed<std::uint8_t>();
+  const auto idle_state = reader.read_fixed<std::uint8_t>();
+  report.idle_time = idle_state & kMaxIdleTimeReport;
+  report.is_read_late = (idle_state & kReadLateFlag) != 0;
   report.received_mask = reader.read_fixed<std::uint16_t>();
 }
 
@@ -70,7 +73,8 @@ void write_client_message(const ClientMessage& message, Bytes& output) {
         message.report->shard_loss_rate |
         (message.report->is_snapshot_complete ? kSnapshotCompleteFlag : 0)));
     writer.write_fixed(message.report->burst_rate);
-    writer.write_fixed(message.report->idle_time);
+    writer.write_fixed(static_cast<std::uint8_t>(
+        message.report->idle_time | (message.report->is_read_late ? kReadLateFlag : 0)));
     writer.write_fixed(message.report->received_mask);
   }
   if (message.path_response) {

@@ -16,6 +16,7 @@ inline constexpr double kBurstRateUnit = 250;  // Bytes per second.
 inline constexpr std::size_t kMaxEventRangeCount = 32;
 inline constexpr int kReceivedMaskBits = 16;
 inline constexpr std::uint8_t kMaxShardLossReport = 127;
+inline constexpr std::uint8_t kMaxIdleTimeReport = 127;
 
 constexpr std::uint16_t to_report_time(TimePoint time) {
   return static_cast<std::uint16_t>(time.time_since_epoch() / kReportTimeUnit);
@@ -33,7 +34,7 @@ struct LinkReport {
   std::uint8_t shard_loss_rate = 0;
   // The rate at which the shards of one snapshot arrive, in kBurstRateUnit, or 0 if it is unknown.
   std::uint16_t burst_rate = 0;
-  // Since the last datagram of any type arrived, in kIdleTimeUnit.
+  // Since the last datagram of any type arrived, in kIdleTimeUnit. At most kMaxIdleTimeReport.
   std::uint8_t idle_time = 0;
   // The latest bursts of shards have arrived without their ends, as from a queue that overflows.
   bool is_truncating = false;
@@ -41,6 +42,8 @@ struct LinkReport {
   std::uint16_t received_mask = 0;
   // The last snapshot that was started up to `packet_number` is known to be complete.
   bool is_snapshot_complete = false;
+  // The datagram may have arrived long before `receive_time`. It can then be a kLaterShard.
+  bool is_read_late = false;
 
   bool operator==(const LinkReport&) const = default;
 };

@@ -69,6 +69,22 @@ class LevelLoadGame : public StaticGame {
   }
 };
 
+// Both coordinates jump in `kLoadTick`.
+class LargeLevelLoadGame : public LevelLoadGame {
+ public:
+  using LevelLoadGame::LevelLoadGame;
+
+  void step(TickContext& context) override {
+    LevelLoadGame::step(context);
+    World& world = context.get_world();
+    const auto values = world.get_column(get_test_schema().ball_x);
+    for (std::int32_t& value :
+         values.first(world.get_tick() == kLoadTick ? values.size() - 64 : 0)) {
+      value = context.get_random().draw_int(0, 1 << 30);
+    }
+  }
+};
+
 // The test schema with more fields, so that a view can reach kMaxPayloadBytes.
 struct WideSchema : TestSchema {
   explicit WideSchema(int field_count) {
@@ -181,6 +197,48 @@ TEST_F(LongTransferTest, LevelLoadMovesToAMuchFasterSecondPath) {
       cluster.run_until([&] { return client.views.back().tick >= LevelLoadGame::kLoadTick; }, 3s));
 }
 
+TEST_F(LongTransferTest, TransferThatMakesUpForLossesMovesToAMuchFasterSecondPath) {
+  ASSERT_TRUE(wait_for_recent_view(6s));
+  LinkOptions link = make_clean_link();
+  link.downlink_kbit_s = 500;
+  link.queue_ms = 100;
+  client.link = LinkModel(link, 1, cluster.now);
+  cluster.run_for(cluster.get_tick_time(LevelLoadGame::kLoadTick) - cluster.now);
+  // The second path appears when the planned shards have been sent, of which 80 were dropped.
+  std::size_t sent_count = 0;
+  std::size_t received_count = 0;
+  cluster.observe_downlink = [&](const auto& /*replica*/, const RecordedDatagram& sent) {
+    sent_count += sent.bytes.size() > 700 ? 1 : 0;
+  };
+  client.drops_downlink = [&](const Address& /*server*/, ByteSpan datagram) {
+    received_count += datagram.size() > 700 ? 1 : 0;
+    return datagram.size() > 700 && received_count > 10 && received_count <= 90;
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return sent_count >= 260; }, 20s));
+  ASSERT_LT(client.views.back().tick, LevelLoadGame::kLoadTick);
+  client.second_link.emplace(make_clean_link(), 2, cluster.now);
+  EXPECT_TRUE(
+      cluster.run_until([&] { return client.views.back().tick >= LevelLoadGame::kLoadTick; }, 1s));
+}
+
+TEST(LargeWorldTest, LevelLoadIsNotRepeatedOnAThinSecondPath) {
+  // The delay sets the phase of the link status, which the client reports during a transfer.
+  for (const Duration join_delay : {0ms, 50ms, 100ms, 150ms, 200ms}) {
+    SCOPED_TRACE(join_delay / 1ms);
+    SessionCluster cluster(make_spec(32400, 0), 1, make_large_game<LargeLevelLoadGame>());
+    cluster.run_for(join_delay);
+    LinkOptions link = make_clean_link(80);
+    link.downlink_kbit_s = 20'000;
+    SessionClient& client = cluster.add_client("alice", link);
+    cluster.run_for(5s);
+    link.downlink_kbit_s = 300;
+    client.second_link.emplace(link, 2, cluster.now);
+    cluster.run_for(cluster.get_tick_time(LevelLoadGame::kLoadTick) - cluster.now);
+    EXPECT_LT(measure_downlink(cluster, client.second_address, 1s).byte_count, 15'000U);
+    EXPECT_GT(client.views.back().tick, LevelLoadGame::kLoadTick);
+  }
+}
+
 TEST_F(LongTransferTest, LostDeltasAreSentAgainAfterTheirBaselineHasLeftTheHistory) {
   // The first view is followed by its parity shards, and then by the deltas.
   ASSERT_TRUE(cluster.run_until([&] { return client.views.size() >= 2; }, 6s));
@@ -189,6 +247,53 @@ TEST_F(LongTransferTest, LostDeltasAreSentAgainAfterTheirBaselineHasLeftTheHisto
   client.drops_downlink = nullptr;
   ASSERT_TRUE(wait_for_recent_view(2s));
   expect_full_rate_after_one_full_snapshot();
+}
+
+TEST(LargeWorldTest, LevelLoadUnderACapNeitherStopsTheViewsNorKeepsTheClientProbing) {
+  MatchSpec spec = make_spec(32400, 0);
+  spec.max_downlink_kbit_s = 300;
+  SessionCluster cluster(spec, 2, make_large_game<LevelLoadGame>());
+  LinkOptions link = make_clean_link();
+  link.downlink_kbit_s = 5000;
+  const SessionClient& client = cluster.add_client("alice", link);
+  cluster.run_for(cluster.get_tick_time(LevelLoadGame::kLoadTick) - cluster.now);
+  ASSERT_TRUE(client.is_connected());
+  Duration probing_time{};
+  for (const TimePoint end_time = cluster.now + 3s; cluster.now < end_time;) {
+    cluster.run_for(10ms);
+    probing_time += cluster.replicas[1].sessions.get_probing_share(cluster.now) > 0 ? 10ms : 0ms;
+    ASSERT_LT(cluster.now - client.views.back().time, 1s);
+  }
+  EXPECT_LT(probing_time / 1ms, 400);
+  const DownlinkTraffic traffic = measure_downlink(cluster, client.address, 3s);
+  EXPECT_GE(traffic.snapshot_count, 3 * 20U);
+  EXPECT_LE(traffic.byte_count * 8 / 1000, 3 * spec.max_downlink_kbit_s);
+  EXPECT_EQ(std::ranges::count(client.views, false, &ViewRecord::has_baseline), 1);
+}
+
+TEST(LargeWorldTest, LowFrameRateDoesNotSlowALevelLoadOrTheLaterViews) {
+  for (const Duration frame_interval : {97ms, 143ms, 163ms, 190ms, 207ms}) {
+    SCOPED_TRACE(frame_interval / 1ms);
+    SessionCluster cluster(make_spec(32400, 0), 1, make_large_game<LevelLoadGame>());
+    SessionClient& client = cluster.add_client("alice", make_clean_link(2));
+    const auto run_frame = [&] {
+      client.is_frozen = true;
+      cluster.run_for(frame_interval - 1ms);
+      client.is_frozen = false;
+      cluster.run_for(1ms);
+    };
+    const TimePoint load_time = cluster.get_tick_time(LevelLoadGame::kLoadTick);
+    while (cluster.now < load_time + 700ms) {
+      run_frame();
+    }
+    ASSERT_TRUE(client.is_connected());
+    EXPECT_GE(client.views.back().tick, LevelLoadGame::kLoadTick);
+    const std::size_t view_count = client.views.size();
+    while (cluster.now < load_time + 5700ms) {
+      run_frame();
+    }
+    EXPECT_GE(client.views.size() - view_count, 5 * 50U);
+  }
 }
 
 TEST(LargeWorldTest, ClientGetsDeltasAfterAFullSnapshotThatTakesOver128Ticks) {

@@ -88,6 +88,32 @@ TEST_F(LinkEstimatorTest, DelayThatPollingExplainsAtALowTickRateIsNoQueue) {
   }
 }
 
+TEST(LateReadTest, WrappedCountAndTheWaitUntilTheNextSendAreNeitherLossNorQueue) {
+  LinkEstimator estimator;
+  const TimePoint start_time{100s};
+  estimator.record_send(1, 100, start_time);
+  estimator.handle_report({1, to_report_time(start_time), 1}, start_time);
+  for (PacketNumber number = 2; number <= 301; ++number) {
+    estimator.record_send(number, 1000, start_time + 100ms);
+  }
+  estimator.record_send(302, 100, start_time + 160ms);
+  // The client reads the burst 50 ms after its arrival.
+  LinkReport report{301, to_report_time(start_time + 150ms), 301 % 256};
+  report.is_read_late = true;
+  const auto sample = estimator.handle_report(report, start_time + 170ms);
+  ASSERT_TRUE(sample);
+  EXPECT_EQ(sample->queue_delay, 0s);
+  EXPECT_EQ(estimator.get_state(start_time + 170ms).loss_rate, 0);
+  // The next datagram is 120 ms old when it is read, of which only 20 ms can be the socket's.
+  estimator.record_send(303, 100, start_time + 180ms);
+  report.packet_number = 302;
+  report.receive_time = to_report_time(start_time + 280ms);
+  ++report.received_count;
+  const auto queued_sample = estimator.handle_report(report, start_time + 280ms);
+  ASSERT_TRUE(queued_sample);
+  EXPECT_GT(queued_sample->queue_delay, 90ms);
+}
+
 TEST_F(LinkEstimatorTest, FirstDelayStepCountsAsAStallAtOnceButOnlyBriefly) {
   run_for(1s);
   extra_delay_ = 100ms;

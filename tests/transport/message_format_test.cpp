@@ -136,7 +136,7 @@ TEST(MessageFormatTest, LargestClientMessageStaysWithinItsLimit) {
                               kMaxWireCounter - 1,
                               kMaxWireCounter - 1,
                               255,
-                              LinkReport{1, 2, 3, 4, 5, 6, 7, true},
+                              LinkReport{1, 2, 3, 4, 5, 6, 7, true, 8, true, true},
                               7,
                               {},
                               {}};

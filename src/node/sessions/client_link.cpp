@@ -16,6 +16,10 @@ constexpr PacketNumber kMaxUnreportedCount = 448;
 // After this time, the client reports the first shard of each burst. Nothing else would measure the
 // link during a long transfer.
 constexpr Duration kMinReportedTransferAge = 400ms;
+// The unreported shards of a transfer of this age can make the link seem silent, until the next
+// datagram has been sent and reported. That takes a round trip and at most the second time.
+constexpr Duration kMinLongTransferAge = 100ms;
+constexpr Duration kTransferReportMargin = 100ms;
 // A transfer that has taken this long continues with parity until it is complete. That costs a
 // round trip, and another snapshot would take as long as this one and could fail in the same way.
 constexpr Duration kMinExtendedTransferAge = 800ms;
@@ -170,10 +174,22 @@ void ClientLink::send_unsent_shards(bool ignores_budget, TimePoint now) {
   if (!ignores_budget && estimator_.is_window_full(budget_.get_rate())) {
     return;
   }
+  if (now - transfer_.start_time >= kMinLongTransferAge) {
+    long_transfer_time_ = now;
+  }
   send_burst(unsent_payload_, ignores_budget, now);
   if (!has_unsent_shards()) {
     unsent_payload_ = Bytes();
   }
+}
+
+bool ClientLink::is_transferring(TimePoint now) const {
+  return has_unsent_shards() ||
+         long_transfer_time_ > now - estimator_.get_round_trip_time() - kTransferReportMargin;
+}
+
+std::size_t ClientLink::count_extra_shards(TimePoint now) const {
+  return has_unsent_shards() ? get_shard_limit(now) - transfer_.shard_count : 0;
 }
 
 std::size_t ClientLink::get_shard_limit(TimePoint now) const {

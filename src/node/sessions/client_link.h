@@ -34,6 +34,10 @@ class ClientLink {
   // Forgets what is in flight and the budget, at the start of a term.
   void restart();
   void discard_unsent_shards() { transfer_ = {}; }
+  // True while shards are unsent, and after a long transfer until its end can have been reported.
+  [[nodiscard]] bool is_transferring(TimePoint now) const;
+  // Returns how many shards the transfer may add to the planned ones, to make up for losses.
+  [[nodiscard]] std::size_t count_extra_shards(TimePoint now) const;
 
   // The next five require an address.
   // Returns the bytes sent, with IP and UDP headers.
@@ -118,6 +122,7 @@ class ClientLink {
   // The time at which everything sent so far would have drained at `max_rate_`.
   TimePoint cap_idle_time_;
   Transfer transfer_;
+  TimePoint long_transfer_time_ = TimePoint::min();  // Of the last burst of a long transfer.
   SendBudget budget_;
   BurstLimit burst_limit_;
   PathMtu path_mtu_;

@@ -32,9 +32,10 @@ bool is_much_worse(const LinkState& path, const LinkState& other) {
          path.round_trip_time > other.round_trip_time + kMaxRoundTripDifference;
 }
 
-bool is_transfer_much_slower(const LinkState& path, const LinkState& other) {
+bool is_transfer_much_slower(const LinkState& path, const LinkState& other,
+                             std::size_t extra_shard_count) {
   const std::size_t byte_count =
-      (path.last_shard_packet - path.reported_packet) * path.max_shard_size;
+      (path.last_shard_packet + extra_shard_count - path.reported_packet) * path.max_shard_size;
   return other.flow == LinkFlow::kClear && other.rate > kMinRestartRateFactor * path.rate &&
          get_transfer_time(byte_count, path.rate) > kMinRestartedTransferTime;
 }

@@ -10,7 +10,8 @@ namespace tickwire {
 [[nodiscard]] bool is_much_worse(const LinkState& path, const LinkState& other);
 
 // True if the snapshot that `path` is transferring would arrive much sooner if it were restarted on
-// `other`.
-[[nodiscard]] bool is_transfer_much_slower(const LinkState& path, const LinkState& other);
+// `other`. It may need `extra_shard_count` shards beyond the planned ones.
+[[nodiscard]] bool is_transfer_much_slower(const LinkState& path, const LinkState& other,
+                                           std::size_t extra_shard_count);
 
 }  // namespace tickwire

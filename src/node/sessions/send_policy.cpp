@@ -289,6 +289,13 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
             ? recovery_bytes_
             : std::max(mean_snapshot_bytes_, can_chain ? 0 : acknowledged_bytes_);
     snapshot.is_required = !is_chain_due && is_below_min_rate(link, byte_count, is_expensive);
+    if (!is_chain_due && !snapshot.is_required && is_due && !is_early && is_idle_for_cap(link)) {
+      // After one very large snapshot, the mean says nothing about the next, and the cap's deficit
+      // can outlast the history.
+      snapshot.is_required = true;
+      mean_snapshot_bytes_ = 0;
+      deficit_ = 0;
+    }
     if (!is_chain_due && !snapshot.is_required) {
       plan.extends_stream =
           snapshot.baseline && !context_.is_shedding() && !context_.gateway.is_highly_loaded;
@@ -513,6 +520,12 @@ double SendPolicy::get_allowance(const LinkState& link, bool is_recovery) const 
 
 bool SendPolicy::is_capped(const LinkState& link) const {
   return context_.max_rate * kCapShare < link.usable_rate;
+}
+
+bool SendPolicy::is_idle_for_cap(const LinkState& link) const {
+  return is_capped(link) && has_had_baseline_ && chain_.get_entries().empty() && !link.has_queue &&
+         !link.has_event_backlog &&
+         scheduled_tick_ - sent_scheduled_tick_ >= context_.count_ticks(kMaxSnapshotGap);
 }
 
 double SendPolicy::get_max_deficit() const {

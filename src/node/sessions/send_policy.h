@@ -74,6 +74,8 @@ class SendPolicy {
   [[nodiscard]] double get_allowance(const LinkState& link, bool is_recovery) const;
   // True if the match's cap is below the link's rate.
   [[nodiscard]] bool is_capped(const LinkState& link) const;
+  // True if no snapshot is in flight, and the cap has withheld the next one for kMaxSnapshotGap.
+  [[nodiscard]] bool is_idle_for_cap(const LinkState& link) const;
   // Returns the deficit, in bytes, above which chained snapshots are skipped too.
   [[nodiscard]] double get_max_deficit() const;
   // True until the client acknowledges the newest recovery snapshot, or a later one.

@@ -57,12 +57,13 @@ void Session::choose_main_link(TimePoint now) {
   const LinkState state = get_link_state(now);
   // An exchange would restart a transfer. Its own queue makes its path look worse, and a client
   // without a view reports so rarely that the path seems silent.
-  const bool is_transferring = link_.has_unsent_shards() && state.flow < LinkFlow::kDown;
+  const bool is_transferring = link_.is_transferring(now) && state.flow < LinkFlow::kDown;
   // Before the first view, the secondary link's rate is only the initial guess.
   const LinkState secondary_state = get_secondary_link_state(now);
   const bool is_secondary_better =
       is_transferring
-          ? policy_.has_had_baseline() && is_transfer_much_slower(state, secondary_state)
+          ? policy_.has_had_baseline() &&
+                is_transfer_much_slower(state, secondary_state, link_.count_extra_shards(now))
           : is_much_worse(state, secondary_state);
   if (!link_.get_address() || link_.get_path_mtu().is_below_minimum() ||
       (is_main_unused && !context_.is_primary()) || is_secondary_better) {

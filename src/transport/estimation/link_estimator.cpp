@@ -77,10 +77,12 @@ std::optional<LinkSample> LinkEstimator::handle_report(const LinkReport& report,
     }
   }
   if (previous_report_) {
-    add_to_interval(report, number);
+    // The next burst had not arrived when the client read, which bounds the wait of this one.
+    const Duration send_gap = std::min(unreported_since_, receive_time) - (receive_time - elapsed);
+    add_to_interval(report, number, report.is_read_late ? send_gap : 0s);
   } else {
     // The first datagram may be the only one that meets no queue.
-    interval_.min_delay = delay_;
+    interval_.min_delay = interval_.min_link_delay = delay_;
   }
   if (report.hold_time < 255) {
     update_round_trip_time(std::max(elapsed - report.hold_time * kReportTimeUnit, Duration(1)));
@@ -194,7 +196,8 @@ void LinkEstimator::update_round_trip_time(Duration sample) {
   round_trip_time_ += round_trip_time_ == 0s ? error : std::min<Duration>(error, 30ms) / 8;
 }
 
-void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber number) {
+void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber number,
+                                    Duration read_delay) {
   const SentPacket& sent = get_sent(number);
   const Duration receive_gap = get_elapsed(previous_report_->receive_time, report.receive_time);
   const Duration send_gap = get_elapsed(previous_sent_.time, sent.time);
@@ -215,10 +218,14 @@ void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber numbe
   interval_.duration += receive_gap;
   interval_.send_duration += send_gap;
   interval_.min_delay = std::min(interval_.min_delay, delay_);
+  interval_.min_link_delay = std::min(interval_.min_link_delay, delay_ - read_delay);
   interval_.sent_bytes += byte_count;
   const std::size_t sent_count = number - newest_reported_;
-  const std::size_t received_count =
+  std::size_t received_count =
       static_cast<std::uint8_t>(report.received_count - previous_report_->received_count);
+  if (report.is_read_late && received_count + 256 <= sent_count) {
+    received_count += 256;  // The count has wrapped within one frame of the client.
+  }
   interval_.sent_count += sent_count;
   interval_.received_count += received_count;
   stalls_.record_loss(sent_count, received_count, previous_send_time_);
@@ -253,7 +260,7 @@ LinkSample LinkEstimator::finish_interval() {
   const auto sent_bytes = static_cast<double>(interval_.sent_bytes);
   const LinkSample sample{
       .duration = interval_.duration,
-      .queue_delay = sample_delay_ - base_delay_,
+      .queue_delay = std::max(interval_.min_link_delay - base_delay_, 0ns),
       .jitter = jitter_,
       .send_rate = sent_bytes / to_seconds(std::max(interval_.send_duration, kReportTimeUnit)),
       .delivery_rate = sent_bytes * std::min(received_share, 1.0) / to_seconds(interval_.duration),

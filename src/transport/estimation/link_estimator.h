@@ -98,6 +98,7 @@ class LinkEstimator {
     Duration duration{};
     Duration send_duration{};
     Duration min_delay = Duration::max();
+    Duration min_link_delay = Duration::max();  // Without the time in the client's socket.
     std::size_t sent_bytes = 0;
     std::size_t sent_count = 0;
     std::size_t received_count = 0;
@@ -117,7 +118,8 @@ class LinkEstimator {
   [[nodiscard]] bool is_interrupted(TimePoint now) const;
   void detect_interruption(Duration reported_silence, TimePoint receive_time);
   void update_round_trip_time(Duration sample);
-  void add_to_interval(const LinkReport& report, PacketNumber number);
+  // The reported datagram has waited for at most `read_delay` in the client's socket.
+  void add_to_interval(const LinkReport& report, PacketNumber number, Duration read_delay);
   void update_base_delay();
   LinkSample finish_interval();
 
