@@ -376,3 +376,5 @@
 - [A node that had started during the store's outage denied lost results](restarted-node-denies-lost-rows.md)
 - [A delay of all machines moved matches (partly open)](common-delay-moves-matches.md)
 - [A large save made the other matches of its workers fail over](large-save-blocks-worker.md)
+- [One suspected player could abort a match](suspect-aborts-match.md)
+- [A slow restore returned the match to its former primary](slow-restore-returns-match.md)

@@ -18,7 +18,7 @@ Considered, but not built:
 **Cost.** A player whose input crashes a job thread, or exhausts the memory, causes two failovers. So does any faulty input if the ticks do not
 run on the main thread, or the process is not dumpable.
 
-A match with one standby and a large deterministic save can lose both games to those two crashes, and is then aborted. On a kernel without
+A [later fix](suspect-aborts-match.md) keeps those two crashes from aborting a match. On a kernel without
 these flags, every crash still removes the executing player. The simulator's injected kill still counts as conclusive.
 
 **Tests.** `CrashAttributionTest`, `OtherThreadCrashTest`.

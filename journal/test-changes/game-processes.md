@@ -40,3 +40,15 @@ Model-written. A crash now ends a game's process and no node, so each count of s
 In the simulator a load and a creation cost what they did before. With a creation that was 1 ms longer,
 `LossyPrimaryTest.PrimaryThatCannotSendTheMinimumRateIsReplaced` failed in one of its 27 phases, and
 `EventPageTest.PageIsShortAndNotTheLastIfItsPartsTakeTooLong` got a full page. Both depend on the phase of the ticks.
+
+## Review of later changes
+
+An independent, model-run review compared these tests with their earlier versions. None is weaker.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `MatchWhoseReplicasHaveLostTheirGamesIsAbortedAfterItsPrimaryFails` | The primary is killed 200 ms after the second crash, instead of up to 1.5 s. | As strict. It asserts that the match still runs at the kill, so the takeover must abort it. A new test covers the primary's own abort. |
+| `CrashOnAnotherThreadDuringAnInputRemovesNoPlayer` | Replaced by `OtherThreadCrashTest` and `CrashAttributionTest` | As strict together. The old test injected a crash of the input itself, which must remove the player. The simulator now assumes the attribution, and the second suite checks it on real processes. Neither covered [three cases](../bugs/suspect-aborts-match.md), which have tests now. |
+| `FailedAllocationInARelevanceRuleEndsTheProcess` | It throws `std::bad_alloc` instead of calling the new handler. | As strict: that is what `operator new` does. It also checks the cause. |
+| `DelayOfAllMachinesMovesNoMatch` | Now passing | Same scenario, bound and 100 seeds. Its variant with two matches is a new expected failure. |
+| The other former known issues in `GameRecoveryTest`, `GameResourcesTest`, `HungDiskTest` and `ReserveInstanceTest` | Now passing | Same workloads and limits. |

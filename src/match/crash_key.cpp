@@ -6,6 +6,8 @@ namespace tickwire {
 namespace {
 
 constexpr std::size_t kSeatCount = kMaxPlayerCount + kMaxSpectatorCount;
+constexpr std::size_t kFirstKey = 2 * kSeatCount;
+constexpr std::size_t kKeysPerSite = (kNoPlayer - kFirstKey) / 4;
 
 }  // namespace
 
@@ -19,10 +21,12 @@ PlayerIndex get_suspect_seat(PlayerIndex key) {
 }
 
 PlayerIndex make_crash_key(CrashSite site, std::string_view name) {
-  constexpr std::size_t kFirstKey = 2 * kSeatCount;
-  constexpr std::size_t kKeysPerSite = (kNoPlayer - kFirstKey) / 3;
   return static_cast<PlayerIndex>(kFirstKey + static_cast<std::size_t>(site) * kKeysPerSite +
                                   XXH3_64bits(name.data(), name.size()) % kKeysPerSite);
+}
+
+bool has_crash_site(PlayerIndex key, CrashSite site) {
+  return key >= kFirstKey && (key - kFirstKey) / kKeysPerSite == static_cast<std::size_t>(site);
 }
 
 }  // namespace tickwire

@@ -128,7 +128,8 @@ OutcomeObservation Handover::observe_outcome(std::span<const StandbyObservation>
 bool Handover::has_standby_restored_first() const {
   return state_.restoring_standby_id != 0 &&
          std::ranges::any_of(streams_, [&](const ReplicationStream& stream) {
-           return is_listed_and_usable(streams_, stream) &&
+           return stream.get_id() == state_.restoring_standby_id &&
+                  is_listed_and_usable(streams_, stream) &&
                   stream.get_progress().health.game_readiness == GameReadiness::kCurrent;
          });
 }

@@ -232,6 +232,14 @@ std::vector<ReplicaEndpoint> Primary::list_ready_standbys() const {
   return standbys;
 }
 
+ReplicaId Primary::find_unused_standby() const {
+  const auto standby = std::ranges::find_if(streams_, [&](const ReplicationStream& stream) {
+    return streams_.is_listed(stream) && stream.can_lead() &&
+           stream.get_progress().health.game_readiness == GameReadiness::kUnused;
+  });
+  return standby == streams_.end() ? 0 : standby->get_id();
+}
+
 int Primary::count_live_voters() const {
   const VoterMonitor& monitor = state_.channel.get_monitor();
   int count = 1;

@@ -28,6 +28,8 @@ class Primary {
   [[nodiscard]] bool has_ready_standby() const;
   [[nodiscard]] bool has_possible_successor() const;
   [[nodiscard]] std::vector<ReplicaEndpoint> list_ready_standbys() const;
+  // Returns a ready standby whose game is unused, or 0.
+  [[nodiscard]] ReplicaId find_unused_standby() const;
   [[nodiscard]] int count_live_voters() const;
   [[nodiscard]] int get_desired_voter_count() const { return witnesses_.get_desired_voter_count(); }
   [[nodiscard]] bool has_layout_deficit() const { return witnesses_.has_layout_deficit(); }

@@ -287,14 +287,15 @@ void Replica::request_crash_handover(std::vector<GameCrash> crashes, TimePoint n
 
 void Replica::send_stall_notice() { implementation_->send_stall_notice(); }
 
-// Only one standby is asked, because the slower of the two instances must be loaded again.
+// Only one standby is asked, because the slower of the two instances must be loaded again. A
+// former primary's game is current without a restore, and it would get its match back each time.
 void Replica::set_restore_overdue(bool is_overdue) {
   ReplicaState& state = implementation_->get_state();
   if (!is_overdue) {
     state.restoring_standby_id = 0;
   } else if (state.config.find_standby(state.restoring_standby_id) == nullptr) {
-    const std::vector<ReplicaEndpoint> standbys = list_promotable_standbys();
-    state.restoring_standby_id = standbys.empty() ? 0 : standbys.front().id;
+    const Primary* const primary = implementation_->get_primary();
+    state.restoring_standby_id = primary == nullptr ? 0 : primary->find_unused_standby();
   }
 }
 

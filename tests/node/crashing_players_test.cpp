@@ -13,6 +13,8 @@ using FailurePredicate = std::function<bool(const InputContext* input)>;
 constexpr std::string_view kCorruptingCommand = "corrupt";
 // The same for Game::apply_input.
 constexpr std::string_view kInputCorruptingCommand = "corrupt inputs";
+// A player whose join crashes another thread.
+constexpr std::string_view kFaultyPlayerId = "faulty";
 
 class FailingGame : public TestGame {
  public:
@@ -34,6 +36,13 @@ class FailingGame : public TestGame {
     has_corrupt_state_ = has_corrupt_state_ || command == kCorruptingCommand;
     has_corrupt_inputs_ = has_corrupt_inputs_ || command == kInputCorruptingCommand;
     TestGame::handle_backend_command(context, command);
+  }
+
+  void handle_join(TickContext& context, const JoinInfo& join) override {
+    if (join.player_id == kFaultyPlayerId) {
+      inject_fault(context, GameFault::kCrashOnOtherThread);
+    }
+    TestGame::handle_join(context, join);
   }
 
   void handle_leave(TickContext& context, PlayerIndex player, LeaveReason reason) override {
@@ -341,6 +350,51 @@ TEST_P(OtherThreadCrashTest, InputThatCrashesAgainEvictsItsPlayerAndCountsOnce) 
   EXPECT_EQ(clients[3]->get_disconnect_reason(), DisconnectReason::kCrashedGame);
   EXPECT_EQ(clients[5]->get_disconnect_reason(), DisconnectReason::kCrashedGame);
   EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount - 2);
+}
+
+TEST_P(OtherThreadCrashTest, InputThatCrashesAgainIsNotBlamedOnACommandOfItsTick) {
+  bool should_crash = true;
+  should_fail = [&](const InputContext* input) {
+    return input != nullptr && input->player == 3 && should_crash;
+  };
+  ASSERT_TRUE(cluster->run_until([&] { return count_crashes() == 1; }, 2s));
+  should_crash = false;
+  cluster->run_for(2s);
+  // Each command has a tick of its own, so one of these is in the tick of the second crash.
+  std::vector<ControlRequest> requests(30);
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    requests[index] = SendCommandRequest{"m", std::to_string(index), std::to_string(index)};
+  }
+  should_fail = [count = 0](const InputContext* input) mutable {
+    return input != nullptr && input->player == 3 && ++count >= 10;
+  };
+  for (const ControlResponse& response : call_concurrently(requests)) {
+    EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
+  }
+  EXPECT_EQ(count_crashes(), 2);
+  EXPECT_EQ(clients[3]->get_disconnect_reason(), DisconnectReason::kCrashedGame);
+}
+
+// The other joins give the faulty player another seat in each attempt.
+TEST_P(OtherThreadCrashTest, JoinThatCrashesAgainInAnotherSeatIsRefused) {
+  MatchSpec spec = make_test_spec("new");
+  spec.player_capacity = 64;
+  call<MatchStatus>(CreateMatchRequest{spec});
+  std::vector<std::string> tokens;
+  for (std::size_t index = 0; index < spec.player_capacity; ++index) {
+    const std::string player_id(index == 4 ? kFaultyPlayerId : std::to_string(index));
+    tokens.push_back(call<IssuedToken>(IssueTokenRequest{"new", player_id}).token);
+  }
+  clients.clear();
+  for (const std::string& token : tokens) {
+    clients.push_back(
+        &players.emplace_back(*cluster, ClientOptions{.schema = game.schema}, token).get_client());
+    cluster->run_for(10ms);
+  }
+  cluster->run_for(5s);
+  EXPECT_EQ(count_crashes(), 2);
+  EXPECT_EQ(clients[4]->get_disconnect_reason(), DisconnectReason::kCrashedGame);
+  EXPECT_EQ(count_clients(DisconnectReason::kNone), std::ssize(clients) - 1);
 }
 
 TEST_P(OtherThreadCrashTest, CrashesInEveryInputAbortTheMatch) {

@@ -1,6 +1,7 @@
 // Crashes, level changes and failovers of a game, and what they cost its match.
 #include "match/simulation.h"
 #include "node/cluster_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -9,6 +10,7 @@ enum class GameCall : std::uint8_t { kStep, kSave };
 
 // Shared by all instances of the game.
 struct GameControl {
+  std::optional<InputSequence> first_crashing_input;  // It and all later ones crash another thread.
   std::size_t save_padding_bytes = 0;
   GameCall crashing_call = GameCall::kStep;
   int remaining_crash_count = 0;
@@ -22,6 +24,13 @@ struct GameControl {
 class ControlledGame : public TestGame {
  public:
   ControlledGame(const MatchInfo& info, GameControl& control) : TestGame(info), control_(control) {}
+
+  void apply_input(TickContext& context, InputContext& input) override {
+    if (control_.first_crashing_input && input.sequence >= control_.first_crashing_input) {
+      dynamic_cast<Simulation&>(context).get_fault_hook()(GameFault::kCrashOnOtherThread);
+    }
+    TestGame::apply_input(context, input);
+  }
 
   void handle_backend_command(TickContext& context, std::string_view command) override {
     EXPECT_TRUE(context.request_level(command));
@@ -184,6 +193,44 @@ TEST_F(GameRecoveryTest, RestoreThatIsSlowOnEveryNodeCausesNoHandover) {
       cluster->run_until([&] { return get_client().get_view().get_tick() > tick; }, 1500ms));
   cluster->run_for(5s);
   EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 1);
+}
+
+// The former primary's game is still current while its next instance loads.
+TEST_F(GameRecoveryTest, SlowRestoreDoesNotReturnTheMatchToADrainingNode) {
+  is_deterministic = false;
+  start_playing({.cluster = {.node_count = 4}, .costs = {.game_restore = 1500ms}});
+  set_all_conditions({.extra_load_cost = kLoadTime});
+  SimulatedNode& node = get_node(get_config().primary);
+  node.start_drain();
+  cluster->run_for(15s);
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 1);
+  EXPECT_FALSE(node.is_running());
+}
+
+TEST_F(GameRecoveryTest, SuspectIsEvictedAtOnceIfASecondCrashWouldLoseTheLastGame) {
+  spec.standby_count = 1;
+  control.save_padding_bytes = kMaxSavedStateBytes;
+  start_playing();
+  control.first_crashing_input = get_client().get_acknowledged_sequence() + 60;
+  cluster->run_for(5s);
+  EXPECT_EQ(get_config().phase, MatchPhase::kRunning);
+  EXPECT_EQ(get_client().get_disconnect_reason(), DisconnectReason::kCrashedGame);
+}
+
+using LastGameKnownIssueTest = GameRecoveryTest;
+
+TEST_F(LastGameKnownIssueTest, SingleCrashOnAnotherThreadRemovesNoPlayer) {
+  spec.standby_count = 1;
+  control.save_padding_bytes = kMaxSavedStateBytes;
+  start_playing();
+  control.first_crashing_input = get_client().get_acknowledged_sequence() + 60;
+  ASSERT_TRUE(
+      cluster->run_until([&] { return count_events(NodeEventKind::kGameCrashed) == 1; }, 5s));
+  control.first_crashing_input.reset();
+  cluster->run_for(2s);
+  ASSERT_EQ(count_events(NodeEventKind::kGameCrashed), 1);
+  expect_known_failure(
+      [&] { EXPECT_EQ(get_client().get_disconnect_reason(), DisconnectReason::kNone); });
 }
 
 TEST_F(GameRecoveryTest, StandbyThatLosesItsProcessHasNotDivergedAndReturnsToInputFrames) {

@@ -37,6 +37,20 @@ CrashCause find_crashing_request(PlayerIndex reported_key, const Frame& frame,
                                : cause;
 }
 
+// Returns the key that records a suspicion of the player who has or joins `seat` in `frame`.
+PlayerIndex make_suspicion_key(PlayerIndex seat, const Frame& frame, const SeatTable& seats) {
+  std::string_view player_id;
+  if (seats.is_occupied(seat)) {
+    player_id = seats.get_seat(seat).player_id;
+  }
+  for (const SeatChange& change : frame.seat_changes) {
+    if (change.player == seat && change.kind == SeatChange::Kind::kJoin) {
+      player_id = change.player_id;
+    }
+  }
+  return make_crash_key(CrashSite::kSuspect, player_id);
+}
+
 // `reported_key` is GameCrashReport::player, and `frame` is the one that the game was running.
 CrashCause find_crash_cause(PlayerIndex reported_key, const Frame& frame, const SeatTable& seats,
                             bool is_first_crash) {
@@ -46,7 +60,7 @@ CrashCause find_crash_cause(PlayerIndex reported_key, const Frame& frame, const 
     return request;
   }
   if (const PlayerIndex seat = get_suspect_seat(reported_key); seat != kNoPlayer) {
-    return {reported_key,
+    return {make_suspicion_key(seat, frame, seats),
             fmt::format("; the call of seat {} was running, but may not be the cause", seat)};
   }
   for (const SeatChange& change : frame.seat_changes) {
@@ -69,18 +83,22 @@ CrashCause find_crash_cause(PlayerIndex reported_key, const Frame& frame, const 
           fmt::format(R"(; evicting player "{}")", player_id)};
 }
 
-bool is_suspicion(const GameCrash& crash) { return get_suspect_seat(crash.player) != kNoPlayer; }
+bool is_suspicion(const GameCrash& crash) {
+  return has_crash_site(crash.player, CrashSite::kSuspect);
+}
 
-// A second crash in the call of the same seat confirms the suspicion, and replaces the first in
-// `crashes`. Returns the seat then, and otherwise `reported_key`.
-PlayerIndex confirm_suspicion(PlayerIndex reported_key, std::vector<GameCrash>& crashes) {
+// A second crash in a call of the same player confirms the suspicion, and replaces the first in
+// `crashes`. Returns the seat then, or if not `survives_next_crash`, and otherwise `reported_key`.
+PlayerIndex confirm_suspicion(PlayerIndex reported_key, const Frame& frame, const SeatTable& seats,
+                              bool survives_next_crash, std::vector<GameCrash>& crashes) {
   const PlayerIndex seat = get_suspect_seat(reported_key);
-  const auto earlier = std::ranges::find(crashes, reported_key, &GameCrash::player);
-  if (seat == kNoPlayer || earlier == crashes.end()) {
+  if (seat == kNoPlayer) {
     return reported_key;
   }
-  crashes.erase(earlier);
-  return seat;
+  const PlayerIndex key = make_suspicion_key(seat, frame, seats);
+  const bool is_repeated =
+      std::erase_if(crashes, [&](const GameCrash& crash) { return crash.player == key; }) > 0;
+  return is_repeated || !survives_next_crash ? seat : reported_key;
 }
 
 }  // namespace
@@ -97,13 +115,16 @@ std::vector<GameCrash> CrashHandler::get_crashes() const {
 
 std::optional<MatchAbort> CrashHandler::handle_crash(const GameCrashReport& report) {
   std::vector<GameCrash> crashes = get_crashes();
-  const bool is_first_crash = crashes.empty();
-  const PlayerIndex reported_key = confirm_suspicion(report.player, crashes);
-  const Frame* const frame = runner_.find_started_frame();
-  const CrashCause cause =
-      frame == nullptr ? CrashCause()
-                       : find_crash_cause(reported_key, *frame,
-                                          runner_.get_match().get_seat_table(), is_first_crash);
+  CrashCause cause;
+  if (const Frame* const frame = runner_.find_started_frame()) {
+    const SeatTable& seats = runner_.get_match().get_seat_table();
+    // Without a saved state, each crash uses up the game of one replica.
+    const bool survives_next_crash =
+        !runner_.get_game().is_lost() || context_.replica.list_promotable_standbys().size() > 1;
+    const PlayerIndex key =
+        confirm_suspicion(report.player, *frame, seats, survives_next_crash, crashes);
+    cause = find_crash_cause(key, *frame, seats, /*is_first_crash=*/crashes.empty());
+  }
   context_.report_event(NodeEventKind::kGameCrashed,
                         report.cause.get_message() + cause.description);
   runner_.return_backend_requests(report.player);
