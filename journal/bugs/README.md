@@ -350,6 +350,7 @@
 - [Behind a proxy, a slow link queued seconds of stale snapshots](proxy-queue.md)
 - [A hidden browser tab depended on timers to keep its seat](hidden-tab.md)
 - [A thin second path froze the view after a level load](thin-second-path.md)
+- [Two thin paths restarted a transfer without end](endless-transfer-restarts.md)
 - [Open: a thin link resumes late after a failover](thin-link-after-failover.md)
 - [Under a cap, a level load stopped the views and moved the match](level-load-under-a-cap.md)
 - [A client at 5 frames per second lowered its own rate](late-read-taken-for-a-queue.md)

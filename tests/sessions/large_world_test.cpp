@@ -239,6 +239,27 @@ TEST(LargeWorldTest, LevelLoadIsNotRepeatedOnAThinSecondPath) {
   }
 }
 
+TEST(LargeWorldTest, LevelLoadReturnsFromAThinnerSecondPathAndIsNotRestartedAgain) {
+  // With the longer round trip, the second path is also much worse than the first.
+  for (const int second_rtt_ms : {50, 120}) {
+    SessionCluster cluster(make_spec(32400, 0), 1, make_large_game<LevelLoadGame>());
+    LinkOptions link = make_clean_link(40);
+    SessionClient& client = cluster.add_client("alice", link);
+    cluster.run_for(3s);
+    link.queue_ms = 100;
+    link.downlink_kbit_s = 300;
+    client.link = LinkModel(link, 1, cluster.now);
+    link.rtt_ms = second_rtt_ms;
+    link.downlink_kbit_s = 100;
+    client.second_link.emplace(link, 2, cluster.now);
+    cluster.run_for(cluster.get_tick_time(LevelLoadGame::kLoadTick) - cluster.now);
+    // The second path would take over 10 s.
+    EXPECT_TRUE(
+        cluster.run_until([&] { return client.views.back().tick >= LevelLoadGame::kLoadTick; }, 8s))
+        << second_rtt_ms;
+  }
+}
+
 TEST_F(LongTransferTest, LostDeltasAreSentAgainAfterTheirBaselineHasLeftTheHistory) {
   // The first view is followed by its parity shards, and then by the deltas.
   ASSERT_TRUE(cluster.run_until([&] { return client.views.size() >= 2; }, 6s));

@@ -36,6 +36,10 @@ class ClientLink {
   void discard_unsent_shards() { transfer_ = {}; }
   // True while shards are unsent, and after a long transfer until its end can have been reported.
   [[nodiscard]] bool is_transferring(TimePoint now) const;
+  // Makes `is_transferring` true for a round trip, within which a transfer is about to start.
+  void mark_transferring(TimePoint now) { long_transfer_time_ = now; }
+  // Returns the payload bytes of the last snapshot.
+  [[nodiscard]] std::size_t get_transfer_size() const { return transfer_.layout.payload_size; }
   // Returns how many shards the transfer may add to the planned ones, to make up for losses.
   [[nodiscard]] std::size_t count_extra_shards(TimePoint now) const;
 

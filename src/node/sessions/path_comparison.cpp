@@ -9,9 +9,8 @@ namespace {
 constexpr Duration kMaxRoundTripDifference = 50ms;
 // Exceeds the noise of two estimates on links with 10% outages.
 constexpr double kMaxLossRateDifference = 0.25;
-// Each restart needs a path that is this much faster, so a transfer cannot restart without end.
-constexpr double kMinRestartRateFactor = 4;
-constexpr Duration kMinRestartedTransferTime = 500ms;
+constexpr double kMaxRateFactor = 4;
+constexpr Duration kMinRestartGain = 500ms;
 
 }  // namespace
 
@@ -32,12 +31,17 @@ bool is_much_worse(const LinkState& path, const LinkState& other) {
          path.round_trip_time > other.round_trip_time + kMaxRoundTripDifference;
 }
 
+bool is_much_faster(const LinkState& path, const LinkState& other) {
+  return path.rate > kMaxRateFactor * other.rate;
+}
+
 bool is_transfer_much_slower(const LinkState& path, const LinkState& other,
-                             std::size_t extra_shard_count) {
+                             std::size_t payload_size, std::size_t extra_shard_count) {
   const std::size_t byte_count =
       (path.last_shard_packet + extra_shard_count - path.reported_packet) * path.max_shard_size;
-  return other.flow == LinkFlow::kClear && other.rate > kMinRestartRateFactor * path.rate &&
-         get_transfer_time(byte_count, path.rate) > kMinRestartedTransferTime;
+  return other.flow == LinkFlow::kClear &&
+         get_transfer_time(byte_count, path.rate) >
+             get_transfer_time(payload_size, other.rate) + kMinRestartGain;
 }
 
 }  // namespace tickwire

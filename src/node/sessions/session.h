@@ -177,6 +177,8 @@ class alignas(kCacheLineBytes) Session {
   // True if the secondary link has a validated address, which the client still uses.
   [[nodiscard]] bool is_secondary_link_active(TimePoint now) const;
   [[nodiscard]] LinkState get_secondary_link_state(TimePoint now) const;
+  // True if the main link's transfer is to start again on the secondary link.
+  [[nodiscard]] bool should_restart_transfer(const LinkState& main_state, TimePoint now) const;
   // True if the secondary link is good enough for snapshots.
   [[nodiscard]] bool is_alternating(const LinkState& main_state, TimePoint now) const;
   // Exchanges the two links if the main one is much worse.
@@ -216,6 +218,12 @@ class alignas(kCacheLineBytes) Session {
   // Null until the client uses a second path. Either link can be that of path 0.
   std::unique_ptr<ClientLink> secondary_link_;
   ClientLink link_;  // The main link. `prefetch` ends within it, so later members must be cold.
+  // Set from a transfer's restart on the other path until the client has caught up.
+  struct TransferRestart {
+    Tick tick;               // Of the last restart.
+    std::size_t path_index;  // Of the link that the first restart left.
+  };
+  std::optional<TransferRestart> restart_;
 
   // The seat's `tick - next_input_sequence` when this replica first saw it. Its growth is the
   // number of ticks that had no input.

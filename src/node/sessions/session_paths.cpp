@@ -47,6 +47,19 @@ bool Session::is_alternating(const LinkState& main_state, TimePoint now) const {
   return state.flow == LinkFlow::kClear && !is_much_worse(state, main_state);
 }
 
+// The rate of an idle link grows without a measurement, so it gets one attempt until the client has
+// caught up. The transfer can only return from there to the link that it has measured.
+bool Session::should_restart_transfer(const LinkState& main_state, TimePoint now) const {
+  // Before the first view, the secondary link's rate is only the initial guess.
+  if (!policy_.has_had_baseline() || (restart_ && restart_->path_index == link_.get_path_index())) {
+    return false;
+  }
+  const LinkState state = get_secondary_link_state(now);
+  return (restart_ || is_much_faster(state, main_state)) &&
+         is_transfer_much_slower(main_state, state, link_.get_transfer_size(),
+                                 link_.count_extra_shards(now));
+}
+
 void Session::choose_main_link(TimePoint now) {
   if (!is_secondary_link_active(now)) {
     return;
@@ -58,13 +71,18 @@ void Session::choose_main_link(TimePoint now) {
   // An exchange would restart a transfer. Its own queue makes its path look worse, and a client
   // without a view reports so rarely that the path seems silent.
   const bool is_transferring = link_.is_transferring(now) && state.flow < LinkFlow::kDown;
-  // Before the first view, the secondary link's rate is only the initial guess.
-  const LinkState secondary_state = get_secondary_link_state(now);
+  if (restart_ && !is_transferring && policy_.get_backlog() == nullptr &&
+      policy_.get_baseline() >= restart_->tick) {
+    restart_.reset();
+  }
+  const bool is_restarted = is_transferring && should_restart_transfer(state, now);
   const bool is_secondary_better =
-      is_transferring
-          ? policy_.has_had_baseline() &&
-                is_transfer_much_slower(state, secondary_state, link_.count_extra_shards(now))
-          : is_much_worse(state, secondary_state);
+      is_transferring ? is_restarted : is_much_worse(state, get_secondary_link_state(now));
+  if (is_restarted) {
+    restart_ = {context_.match.get_tick(),
+                restart_ ? restart_->path_index : link_.get_path_index()};
+    secondary_link_->mark_transferring(now);
+  }
   if (!link_.get_address() || link_.get_path_mtu().is_below_minimum() ||
       (is_main_unused && !context_.is_primary()) || is_secondary_better) {
     link_.discard_unsent_shards();
