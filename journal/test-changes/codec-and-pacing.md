@@ -33,3 +33,26 @@ whose link is not reported as too slow. That happens in 5 of 400 seeds, against 
 | Five other tests of known issues | They must now pass. | Workloads and bounds are unchanged. |
 | `TaskSelectorTest`, `EventSenderTest`, `CodecPropertyTest`, `WideArithmeticTest` | New parameters and cases. | Every case of 9f4e6aed remains. |
 | The checker | An undecodable snapshot fails a run. | Stricter, and without a waiver. |
+
+## Long transfers and marginal links
+
+An independent, model-run review read the tests that 1c02780c changed. None is weaker.
+
+| Test | Verdict |
+| --- | --- |
+| `ViewThatThePathCannotCarryEndsTheSession`, now `LargeViewArrivesOnAPathWithASmallMtu` | The same view on the same path must now arrive. `ViewAboveThePayloadLimitEndsTheSession` still requires `view_too_large`. |
+| `SlowSnapshotIsCompletedOnItsPath` | Stricter: every shard must take one path, not only each first shard. |
+| `LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsViews` | Stricter: 25 of 40 seeds instead of 3 of 20. |
+| `SnapshotOfSeveralBlocksArrivesThroughAQueueOfOneDatagram`, `LargeViewArrivesThroughAShortQueue` | Renamed, with the same workloads and bounds. The second must now pass. |
+| `ShardsAreAsFewAndAsEvenAsPossible` | It checks both sides of the shard limit as before, and of the new payload limit. |
+
+That commit had no test for clients at a low frame rate. `LowFrameRateDoesNotSlowALevelLoadOrTheLaterViews` now covers them. The review also found
+[a regression with two thin paths](../bugs/endless-transfer-restarts.md).
+
+It judged two claims that no design avoids a known issue:
+
+- `ClientFindsItsMatchAfterEveryMachineThatItKnowsHasFailed`: **agreed.** The client has no live address, and a NAT drops what an unknown machine sends
+  first. More addresses, or a DNS name in the token, make the case rarer but only move the dependency. A new token is the remedy.
+- `ViewStaysWithin100MillisecondsWhenThePathShrinks`: **not agreed; it is a trade-off.** No sender can react in less than a round trip, but it need not
+  react. Datagrams of at most 1,200 bytes avoid the test's case, for [12% more datagrams](../path-mtu.md#gain). A cheaper design would send one snapshot in
+  every 80 ms against the acknowledged view, in shards of the smallest size. That was not built or measured.
