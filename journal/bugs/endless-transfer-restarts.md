@@ -19,6 +19,9 @@ Simulated time to the view of a level load in s, with one seed, a round trip of 
 | 300 and 20,000 | 1.1, 0.8 | 1.1, 0.8 |
 | 200 and 1,000 | 4.3, 2.6 | 4.3, 6.7 |
 
+On real processes, 16 clients with two paths of 100 to 600 kbit/s all got further views. The longest gap was below 10 s for 15 of them. It was 20 s
+for one with paths of 300 and 100 kbit/s and 10% loss, whose bytes suggest that the thinner path stayed its main one.
+
 **Cost.** The last row: a faster path whose first attempt fails gets no second one.
 
 **Test.** `LargeWorldTest.LevelLoadReturnsFromAThinnerSecondPathAndIsNotRestartedAgain`.
