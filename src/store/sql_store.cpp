@@ -72,7 +72,7 @@ class RequestHandler {
   // A heartbeat that was delayed past its run's deregistration does not undo it.
   Response operator()(const StoreHeartbeat& request) {
     const bool has_lost_commits = has_lost_heartbeat(
-        transaction_, cluster_, {request.node, request.run_id, request.previous_time});
+        transaction_, cluster_, request.previous_heartbeat);
     transaction_.enqueue(
         R"(INSERT INTO tickwire_nodes AS stored VALUES ($1, $2, $3, $4, $5, $4, 0, 0)
            ON CONFLICT (node) DO UPDATE SET
@@ -83,7 +83,7 @@ class RequestHandler {
         request.node, request.run_id, request.record, cluster_.now,
         cluster_.now + request.time_to_live, cluster_.now + kCursorOverlap);
     if (has_lost_commits) {
-      start_automatic_recovery(transaction_, cluster_, request.previous_time);
+      start_automatic_recovery(transaction_, cluster_, request.previous_heartbeat.time);
     }
     return {HeartbeatReceipt{cluster_.now, cluster_.is_recovering, cluster_.recovery_time}};
   }

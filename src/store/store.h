@@ -48,14 +48,14 @@ struct HeartbeatReceipt {
 };
 
 // Registers the node, or renews its registration for `time_to_live` on the store's clock. Starts
-// automatic recovery mode if the store has lost the heartbeat of `previous_time`.
+// automatic recovery mode if the store has lost `previous_heartbeat`.
 struct StoreHeartbeat {
   using Response = HeartbeatReceipt;
   std::string node;
   std::uint64_t run_id = 0;  // Random for each run of the process.
   Bytes record;              // Opaque. Each change is sent to every node, so round the load in it.
   Duration time_to_live = 10s;
-  WallTime previous_time{};  // From the last receipt.
+  ConfirmedHeartbeat previous_heartbeat{};  // From the last receipt, or a peer's.
 };
 
 // Does nothing if another run has registered the name since.

@@ -296,6 +296,26 @@ TEST_F(StoreRecoveryTest, NodeThatStartedDuringTheOutageDeniesNoLostResult) {
   }
 }
 
+TEST_F(StoreRecoveryTest, PeersHeartbeatStartsTheModeIfNoOtherNodeHasRunThroughTheLoss) {
+  start_nodes(3);
+  cluster->run_for(10s);
+  cluster->get_store().set_all_member_states(StoreMemberState::kKilled);
+  cluster->get_node(0).kill();
+  cluster->get_node(0).restart();
+  cluster->run_for(5s);
+  cluster->get_node(1).kill();
+  cluster->get_node(2).kill();
+  get_store_data().restore_backup(backup);
+  cluster->get_store().set_all_member_states(StoreMemberState::kRunning);
+  cluster->run_for(10s);
+  EXPECT_TRUE(read_state().is_recovering);
+
+  ASSERT_TRUE(get_store_data().execute(StoreSetRecoveryMode{false}).is_ok());
+  cluster->run_for(10s);
+  EXPECT_FALSE(read_state().is_recovering);
+  EXPECT_TRUE(cluster->call_node(0, ListMatchesRequest{}).status.is_ok());
+}
+
 using ListKnownIssueTest = StoreRecoveryTest;
 
 TEST_F(ListKnownIssueTest, ListOmitsNoMatchOfAnIsolatedZone) {

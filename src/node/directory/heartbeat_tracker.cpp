@@ -30,7 +30,7 @@ void HeartbeatTracker::handle_failure() {
     }
     context_.rpc.call(peer.control_plane, ReadHeartbeatRequest{}, {kPeerCallTimeout},
                       [this](const Result<ReadHeartbeatRequest::Response>& response) {
-                        if (response.is_ok() && own_heartbeat_.time == WallTime() &&
+                        if (response.is_ok() && !has_own_heartbeat_ &&
                             response->time > context_.last_heartbeat.time) {
                           context_.last_heartbeat = {response->node, response->run_id,
                                                      response->time};
@@ -39,23 +39,12 @@ void HeartbeatTracker::handle_failure() {
   }
 }
 
-void HeartbeatTracker::handle_confirmation(ConfirmedHeartbeat heartbeat, bool is_recovering) {
-  const bool needs_check = uses_peer_heartbeat() && !is_recovering;
-  own_heartbeat_ = std::move(heartbeat);
-  if (!needs_check) {
-    context_.last_heartbeat = own_heartbeat_;
-    return;
+void HeartbeatTracker::handle_confirmation(ConfirmedHeartbeat heartbeat, WallTime checked_time) {
+  has_own_heartbeat_ = true;
+  // A peer's heartbeat that has arrived during the request is left for the next one to check.
+  if (context_.last_heartbeat.time == checked_time) {
+    context_.last_heartbeat = std::move(heartbeat);
   }
-  context_.store.submit(StoreListMatches{.limit = 1, .heartbeat = context_.last_heartbeat},
-                        [this](const Result<StoredMatches>& page) {
-                          if (page.is_ok() && !page->is_recovering) {
-                            context_.last_heartbeat = own_heartbeat_;
-                          }
-                        });
-}
-
-bool HeartbeatTracker::uses_peer_heartbeat() const {
-  return context_.last_heartbeat.run_id != own_heartbeat_.run_id;
 }
 
 }  // namespace tickwire

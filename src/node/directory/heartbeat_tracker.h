@@ -17,21 +17,18 @@ struct ReadHeartbeatRequest {
 };
 
 // Sets ServiceContext::last_heartbeat. A node that starts during an outage of the store has no
-// heartbeat from before it, so it uses a peer's until the store has that one, or is recovering.
+// heartbeat from before it, so it uses a peer's until one of its own has checked that.
 class HeartbeatTracker {
  public:
   explicit HeartbeatTracker(ServiceContext& context);
 
   void handle_failure();
-  void handle_confirmation(ConfirmedHeartbeat heartbeat, bool is_recovering);
-
-  [[nodiscard]] WallTime get_own_time() const { return own_heartbeat_.time; }
+  // `checked_time` is that of the request's `previous_heartbeat`.
+  void handle_confirmation(ConfirmedHeartbeat heartbeat, WallTime checked_time);
 
  private:
-  [[nodiscard]] bool uses_peer_heartbeat() const;
-
   ServiceContext& context_;
-  ConfirmedHeartbeat own_heartbeat_;
+  bool has_own_heartbeat_ = false;
   std::size_t next_peer_index_ = 0;
 };
 

@@ -152,11 +152,11 @@ void NodeRegistration::write_record() {
     context_.store.submit(
         StoreHeartbeat{own_record_.get_name(), run_id, encode_node_record(own_record_),
                        std::max(kMinTimeToLive, kCyclesPerTimeToLive * cycle_interval_),
-                       heartbeats_.get_own_time()},
-        [this, run_id, finish](const Result<HeartbeatReceipt>& receipt) {
+                       context_.last_heartbeat},
+        [this, run_id, finish, checked_time = context_.last_heartbeat.time](const Result<HeartbeatReceipt>& receipt) {
           if (receipt.is_ok()) {
             heartbeats_.handle_confirmation(
-                {own_record_.get_name(), run_id, receipt->heartbeat_time}, receipt->is_recovering);
+                {own_record_.get_name(), run_id, receipt->heartbeat_time}, checked_time);
             context_.messages.handle_message(*receipt);
           }
           finish(receipt);
