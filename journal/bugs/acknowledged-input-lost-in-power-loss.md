@@ -20,4 +20,7 @@ byte. An urgent fsync for each frame with inputs was not built: it would keep a 
 than 20 commits per second now has 20. A message has one more byte from term 16 on, and while seven or more ticks are unsaved. The last inputs of a
 session that is kicked or replaced can be applied without an acknowledgement.
 
-**Tests.** `AcknowledgedInputOutlivesAPowerLossOfTheCluster`, `InputsOfAMatchWithoutEventsAreAcknowledgedSoonButOnlyFromTwoDisks`.
+An independent, model-run review measured a hung disk on three machines with one standby. Acknowledgements stopped for 1.1 s in a match with events, and for 5.4 to 5.9 s in one without,
+which moves only once that disk counts as hung. It also found that a client which a standby had closed with `match_ended` never acknowledged its last replicated inputs. That reason now acknowledges them.
+
+**Tests.** `EndThatAStandbyReportsAcknowledgesTheReplicatedInputs`, `AcknowledgedInputOutlivesAPowerLossOfTheCluster`, `InputsOfAMatchWithoutEventsAreAcknowledgedSoonButOnlyFromTwoDisks`.

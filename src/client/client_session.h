@@ -36,8 +36,10 @@ class ClientSession {
   void end(DisconnectReason reason);
 
   [[nodiscard]] InputLane& get_inputs() { return inputs_; }
+  // All ticks of an ended match are saved, but a standby reports the end without a saved tick.
   [[nodiscard]] InputSequence get_saved_input() const {
-    return acknowledgements_.get_saved_input();
+    return end_reason_ == DisconnectReason::kMatchEnded ? inputs_.get_acknowledged()
+                                                        : acknowledgements_.get_saved_input();
   }
   [[nodiscard]] EventLane& get_events() { return events_; }
   [[nodiscard]] const ReplicaSet& get_replicas() const { return replicas_; }

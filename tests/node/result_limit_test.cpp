@@ -113,6 +113,29 @@ TEST_F(ResultLimitTest, InputsOfAMatchWithoutEventsAreAcknowledgedSoonButOnlyFro
   EXPECT_LE(input_count, client.get_acknowledged_sequence() + 12);
 }
 
+TEST_F(ResultLimitTest, EndThatAStandbyReportsAcknowledgesTheReplicatedInputs) {
+  play_match();
+  SimulatedClient& player = join_match({"m", "player"});
+  set_member_conditions({.fsync_delay = 400ms});
+  InputSequence input_count = 0;
+  player.set_input_source([&] {
+    ++input_count;
+    return Input();
+  });
+  cluster->run_for(1s);
+  const InputSequence replicated_input = input_count;
+  cluster->run_for(150ms);
+  const Client& client = player.get_client();
+  ASSERT_LT(client.get_acknowledged_sequence(), replicated_input);
+
+  get_node(match.primary).set_conditions({.blocks_client_output = true, .fsync_delay = 400ms});
+  call<AppliedTick>(EndMatchRequest{"m"});
+  get_node(match.primary).kill();
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return client.get_disconnect_reason() == DisconnectReason::kMatchEnded; }, 5s));
+  EXPECT_GE(client.get_acknowledged_sequence(), replicated_input);
+}
+
 TEST_F(ResultLimitTest, MatchOutlivesTheLossOfTheStore) {
   start_cluster({.cluster = {.node_count = 6}});
   play_match_on_cluster();
