@@ -15,7 +15,7 @@ The table dates from the releases that used etcd. The README's [known issues](..
 | Three disks that are destroyed within 4 s lose a result. | A result has two or three copies, and a repair takes seconds. More copies only move the limit. | Only if the store lacks the result: `ResultOutlivesThreeDisksThatAreDestroyedWithinFourSeconds`. |
 | A match is `not_found`, and its id is free, if etcd loses all keys while all its holders are down. | No running node and no key knows of the match, exactly as if it had never existed. Refusing every unknown id until all nodes are back is no fix: the list of nodes was lost too, and a destroyed one never returns. | For chosen ids, unless recovery mode is on (A1). |
 
-The arguments below are about the present design, and have had no independent review. Those for [`may_lack_events` after a power loss](saved-tick.md#what-stays-open)
+The arguments below are about the present design. An [independent, model-run review](test-changes/fix-review.md#acknowledgements-on-disk-drains-and-the-journals-end) names designs that avoid three of these bugs. Those for [`may_lack_events` after a power loss](saved-tick.md#what-stays-open)
 and for [an end on old disks](end-on-old-disks.md) were checked again, and no gap was found.
 
 ## A rollback shorter than a heartbeat

@@ -71,8 +71,8 @@ class RequestHandler {
 
   // A heartbeat that was delayed past its run's deregistration does not undo it.
   Response operator()(const StoreHeartbeat& request) {
-    const bool has_lost_commits = has_lost_heartbeat(
-        transaction_, cluster_, request.previous_heartbeat);
+    const bool has_lost_commits =
+        has_lost_heartbeat(transaction_, cluster_, request.previous_heartbeat);
     transaction_.enqueue(
         R"(INSERT INTO tickwire_nodes AS stored VALUES ($1, $2, $3, $4, $5, $4, 0, 0)
            ON CONFLICT (node) DO UPDATE SET

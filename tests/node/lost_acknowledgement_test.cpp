@@ -173,10 +173,6 @@ class ExpiredAcknowledgementTest : public ResultTest {
     call<std::monostate>(AcknowledgeResultRequest{"m"}, find_uninvolved_node(match));
     cluster->run_for(90s);
     EXPECT_EQ(count_files(".twa") + count_files(".twm"), 0);
-    // Otherwise a power loss can bring the deleted files back.
-    for (int index = 0; index < cluster->get_node_count(); ++index) {
-      EXPECT_TRUE(cluster->get_node(index).get_disk().sync_directory().is_ok());
-    }
     EXPECT_EQ(get_store_data().execute(StorePrune{1min})->match_count, 1U);
   }
 
@@ -208,6 +204,10 @@ class ExpiredAcknowledgementTest : public ResultTest {
 };
 
 TEST_F(ExpiredAcknowledgementTest, ResultInTheBackupIsOfferedAgain) {
+  // Otherwise a power loss can bring the deleted acknowledgement file back.
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    EXPECT_TRUE(cluster->get_node(index).get_disk().sync_directory().is_ok());
+  }
   restore_backup();
   EXPECT_EQ(expect_complete_archive().incarnation, match.incarnation);
 }

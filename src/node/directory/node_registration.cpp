@@ -153,7 +153,8 @@ void NodeRegistration::write_record() {
         StoreHeartbeat{own_record_.get_name(), run_id, encode_node_record(own_record_),
                        std::max(kMinTimeToLive, kCyclesPerTimeToLive * cycle_interval_),
                        context_.last_heartbeat},
-        [this, run_id, finish, checked_time = context_.last_heartbeat.time](const Result<HeartbeatReceipt>& receipt) {
+        [this, run_id, finish,
+         checked_time = context_.last_heartbeat.time](const Result<HeartbeatReceipt>& receipt) {
           if (receipt.is_ok()) {
             heartbeats_.handle_confirmation(
                 {own_record_.get_name(), run_id, receipt->heartbeat_time}, checked_time);
