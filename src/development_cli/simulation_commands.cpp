@@ -91,7 +91,6 @@ void print_sweep_summary(const SweepSummary& summary, bool prints_json) {
     const Report report{{"passed", summary.failed_seeds.empty()},
                         {"seed_count", summary.seed_count},
                         {"failed_seeds", summary.failed_seeds},
-                        {"known_issues", summary.known_issue_seeds},
                         {"fault_count", summary.fault_count},
                         {"primary_change_count", summary.primary_change_count},
                         {"matches_aborted", summary.aborted_match_count},
@@ -115,9 +114,6 @@ void print_sweep_summary(const SweepSummary& summary, bool prints_json) {
       "checked: {} inputs, {} events, {} snapshots, {} records, {} deletions of outbox files\n",
       summary.checked.inputs, summary.checked.events, summary.checked.snapshots,
       summary.checked_record_count, summary.checked_deletion_count);
-  for (const auto& [issue, seeds] : summary.known_issue_seeds) {
-    fmt::print("KNOWN ISSUE {}: {} seeds, the first is {}\n", issue, seeds.size(), *seeds.begin());
-  }
   if (summary.failed_seeds.empty()) {
     fmt::print("PASSED\n");
   } else {

@@ -6,7 +6,6 @@
 #include <deque>
 
 #include "common/overloaded.h"
-#include "scenario/check/known_issue.h"
 #include "scenario/check/rate_check.h"
 
 namespace tickwire {
@@ -325,8 +324,8 @@ TEST_F(DirectorTest, AbortAfterTwoLostReplicasPassesAndExemptsItsClients) {
   EXPECT_THAT(finish_run().failures, IsEmpty());
 }
 
-TEST_F(DirectorTest, AbortOfAMisdeclaredGameIsAKnownIssueOnlyDuringADivergence) {
-  for (const auto& [divergence_time, is_known] : {std::pair(1000ms, false), {1900ms, true}}) {
+TEST_F(DirectorTest, AbortOfAMisdeclaredGameFailsEvenDuringADivergence) {
+  for (const Duration divergence_time : {1000ms, 1900ms}) {
     now = kStartTime;
     commands.clear();
     start_run(kKillPrimary, {"simulation.game_variant=misdeclared"});
@@ -335,7 +334,7 @@ TEST_F(DirectorTest, AbortOfAMisdeclaredGameIsAKnownIssueOnlyDuringADivergence) 
     run_until(3s);
     report_event(1, NodeEventKind::kMatchAborted, "lost");
 
-    EXPECT_EQ(get_known_issue(finish_run().failures.at(0)).ends_with("Divergence"), is_known);
+    EXPECT_THAT(finish_run().failures, Contains(HasSubstr("no more replicas than it tolerates")));
   }
 }
 
@@ -388,7 +387,7 @@ TEST_F(DirectorTest, LateResumptionFailsWithOrWithoutTheStore) {
   }
 }
 
-TEST_F(DirectorTest, StallInAStoreOutageIsNoKnownIssue) {
+TEST_F(DirectorTest, StallInAStoreOutageFails) {
   for (const double outage_start_s : {1.1, 4.0}) {
     now = kStartTime;
     commands.clear();
@@ -399,7 +398,7 @@ TEST_F(DirectorTest, StallInAStoreOutageIsNoKnownIssue) {
     run_until(8s);
     send_notice({.kind = Kind::kRateMissed});
 
-    EXPECT_EQ(get_known_issue(finish_run().failures.at(0)), "");
+    EXPECT_THAT(finish_run().failures, Contains(HasSubstr("fewer than 20 snapshots")));
   }
 }
 
@@ -745,12 +744,8 @@ TEST_F(DirectorTest, RestoreOfTheStoreExplainsNoFailure) {
     run_until(time);
     report_event(1, NodeEventKind::kMatchAborted, "lost");
     send_notice({.kind = Kind::kDisconnected, .reason = "match_aborted"});
-    const DirectorRecord record = finish_run();
 
-    ASSERT_THAT(record.failures, Contains(HasSubstr("disconnected")));
-    for (const std::string& failure : record.failures) {
-      EXPECT_EQ(get_known_issue(failure), "") << failure;
-    }
+    EXPECT_THAT(finish_run().failures, Contains(HasSubstr("disconnected")));
   }
 }
 
@@ -861,7 +856,7 @@ TEST_F(DirectorTest, ExcusedLateResumptionIsFollowedByAnotherDeadline) {
               ElementsAre(HasSubstr("did not resume in time; the first, 8.000 s")));
 }
 
-TEST_F(DirectorTest, WaitForALevelLoadIsAKnownIssueOnlyUntilTheLoadTimeAfterTheSeed) {
+TEST_F(DirectorTest, WaitForALevelLoadFails) {
   for (const Duration seed_time : {1000ms, 5000ms}) {
     now = kStartTime;
     commands.clear();
@@ -875,7 +870,7 @@ TEST_F(DirectorTest, WaitForALevelLoadIsAKnownIssueOnlyUntilTheLoadTimeAfterTheS
     run_until(8s);
     send_notice({.kind = Kind::kResumeMissed, .interval = {now - 2s, now}});
 
-    EXPECT_EQ(get_known_issue(finish_run().failures.at(0)).empty(), seed_time == 1s);
+    EXPECT_THAT(finish_run().failures, Contains(HasSubstr("did not resume in time")));
   }
 }
 

@@ -4,7 +4,6 @@
 
 #include "journal/outbox_file.h"
 #include "node/voting/voter_entry.h"
-#include "scenario/check/known_issue.h"
 #include "scenario/simulation/deletion_check.h"
 #include "scenario/simulation/simulation.h"
 #include "support/test_game.h"
@@ -183,7 +182,7 @@ TEST(InvariantMonitorTest, RecoveredAbortAfterTheEndIsAViolationWhileAnyCopyIsLe
   }
 }
 
-TEST_F(FinishedMatchCheckTest, DeletionOfAnUnreadEventIsNoKnownIssue) {
+TEST_F(FinishedMatchCheckTest, DeletionOfAnUnreadEventFails) {
   end_match();
   backend.acknowledge_result("m", kNever);
   BackendHistories histories;
@@ -192,8 +191,7 @@ TEST_F(FinishedMatchCheckTest, DeletionOfAnUnreadEventIsNoKnownIssue) {
   DeletionCheck deletions(cluster, histories);
   cluster.run_for(1s);
   remove_copy(0);
-  EXPECT_THAT(deletions.list_failures(players),
-              AllOf(testing::Not(IsEmpty()), Each(testing::Not(HasSubstr(kKnownIssuePrefix)))));
+  EXPECT_THAT(deletions.list_failures(players), testing::Not(IsEmpty()));
 }
 
 TEST_F(FinishedMatchCheckTest, EarlierRestoreDoesNotExplainARepeatedOffer) {

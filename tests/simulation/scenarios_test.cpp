@@ -2,9 +2,12 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <filesystem>
+#include <map>
 
 #include "arena/bot.h"
 #include "arena/game.h"
+#include "runtime/system/system.h"
 #include "scenario/report/report.h"
 #include "scenario/simulation/simulation.h"
 #include "scenario/simulation/sweep.h"
@@ -219,19 +222,40 @@ duration_s = 0.189
                           /*checks_bounds=*/false);
 }
 
-TEST(QuickSweepTest, EverySeedKeepsThePromises) {
+// Returns a failure's message without its count of incidents and without the first of them.
+std::string get_symptom(const std::string& message) {
+  const std::size_t start = message.find_first_not_of("0123456789 ");
+  return message.substr(start, message.find(';') - start);
+}
+
+// The files are those that `scenario sweep --output-directory` writes, for bugs that README.md
+// lists. Each of their seeds must fail, and only with the symptoms in its file's comments.
+TEST(QuickSweepTest, OnlyTheListedSeedsBreakAPromise) {
   const std::uint64_t seed_count = kIsOptimized ? 2000 : 50;
+  std::map<std::uint64_t, std::string> expected_failures;
+  for (const auto& file : std::filesystem::directory_iterator(
+           TICKWIRE_SOURCE_DIRECTORY "/tests/simulation/expected_failures")) {
+    const std::uint64_t seed = read_scenario_file(file.path(), get_arena().game.parameters)->seed;
+    if (seed <= seed_count) {
+      expected_failures[seed] = *read_file(file.path());
+    }
+  }
+  const auto check_failure = [&](const SweepFailure& failure) {
+    const std::string text = std::exchange(expected_failures[failure.scenario.seed], {});
+    expected_failures.erase(failure.scenario.seed);
+    for (const std::string& message : failure.messages) {
+      EXPECT_TRUE(text.find(get_symptom(message)) != std::string::npos)
+          << message << '\n'
+          << format_scenario(failure.scenario);
+    }
+  };
   const SweepSummary summary = run_sweep(
-      get_arena(), {.seed_count = seed_count, .handle_failure = [](const SweepFailure& failure) {
-                      ADD_FAILURE() << testing::PrintToString(failure.messages) << '\n'
-                                    << format_scenario(failure.scenario);
-                    }});
+      get_arena(),
+      {.seed_count = seed_count, .max_failure_count = seed_count, .handle_failure = check_failure});
+  for (const auto& [seed, text] : expected_failures) {
+    ADD_FAILURE() << "Seed " << seed << " passes. Delete its file.";
+  }
   EXPECT_EQ(summary.seed_count, seed_count);
-  // This mark also matches symptoms with other causes, and none of these seeds needs it.
-  EXPECT_FALSE(
-      summary.known_issue_seeds.contains("OnlyMatchOfASlowWorkerMovesToAWorkerWithPlayers"));
-  EXPECT_FALSE(
-      summary.known_issue_seeds.contains("TakeoverCompletesIfTheOnlyOtherMachineIsThrottled"));
   EXPECT_GT(summary.primary_change_count, seed_count / 2);
   EXPECT_GT(summary.checked.events, seed_count);
 }

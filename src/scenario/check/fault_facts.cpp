@@ -5,10 +5,6 @@
 namespace tickwire::fault_facts {
 namespace {
 
-// A shorter level load fits in kPrimaryFaultTimeout along with the rest of a failover.
-constexpr Duration kMinExemptLoadTime = 500ms;
-constexpr Duration kGameTickTimeout = 1s;
-
 using Members = std::span<const PlacedReplica>;  // From the primary on.
 
 bool is_partition(const Fault& fault, const Scenario& /*scenario*/) {
@@ -163,47 +159,12 @@ bool was_store_unreachable(const RunState& state, const TimeInterval& interval) 
          }) == 0;
 }
 
-// A replica may load the game when it becomes a standby, after its initial checkpoint or after a
-// handover.
-bool has_become_standby(const TrackedMatch& match, ReplicaId id, const TimeInterval& interval) {
-  for (const ObservedConfiguration& configuration : std::views::reverse(match.configurations)) {
-    if (configuration.time >= interval.end) {
-      continue;
-    }
-    const Members replicas = configuration.replicas;
-    const auto member = std::ranges::find(replicas, id, &PlacedReplica::id);
-    if (member == replicas.end() || member == replicas.begin()) {
-      // A new standby starts to load at its initial checkpoint, which may be long before it is
-      // listed.
-      const auto seeded = match.seeded_replicas.find(id);
-      return member != replicas.end() || seeded == match.seeded_replicas.end() ||
-             seeded->second.first_seen_time >= interval.start;
-    }
-    if (configuration.time <= interval.start) {
-      break;
-    }
-  }
-  return false;
-}
-
 }  // namespace
 
 bool is_any_fault(const Fault& /*fault*/, const Scenario& /*scenario*/) { return true; }
 
 bool is_replica_loss(const Fault& fault, const Scenario& /*scenario*/) {
   return takes_replicas(fault.action);
-}
-
-bool is_throttle(const Fault& fault, const Scenario& scenario) {
-  return fault.action == FaultAction::kSlowNetwork && disables_replicas(fault, scenario);
-}
-
-bool is_loss_or_throttle(const Fault& fault, const Scenario& scenario) {
-  return is_replica_loss(fault, scenario) || is_throttle(fault, scenario);
-}
-
-bool is_severe_cpu_overload(const Fault& fault, const Scenario& scenario) {
-  return fault.action == FaultAction::kCpuOverload && disables_replicas(fault, scenario);
 }
 
 bool exceeds_tolerance(const RunState& state, const TrackedMatch& match,
@@ -312,73 +273,6 @@ bool had_primary_fault_without_quorum(const RunState& state, const TrackedMatch&
                });
   };
   return holds_in_any_configuration(match, {{}, end_time}, is_hit);
-}
-
-bool was_primary_lost_during_divergence(const RunState& state, const TrackedMatch& match,
-                                        const TimeInterval& interval) {
-  return std::ranges::any_of(state.incidents, [&](const Incident& incident) {
-    const TimePoint time = incident.interval.start;
-    const TimeInterval recovery{time - kObservationDelay, time + kObservationDelay};
-    return incident.kind == Incident::Kind::kStandbyDiverged && incident.match == &match &&
-           had_primary_fault(state, match, recovery.intersect(interval), is_replica_loss);
-  });
-}
-
-bool was_waiting_for_game_load(const RunState& state, const TrackedMatch& match,
-                               const TimeInterval& interval) {
-  const Duration load_time = from_milliseconds(state.scenario.match.extra_load_cost_ms);
-  const auto has_no_loaded_replica = [&](Members replicas, const TimeInterval& part) {
-    const auto is_disabled = [&](const PlacedReplica& replica) {
-      return part.overlaps_any(list_hits(state, replica, disables_replicas));
-    };
-    // A hang is reported as a crash only after the tick timeout.
-    const bool has_lost_game = std::ranges::any_of(match.game_crash_times, [&](TimePoint time) {
-      return part.overlaps({time - kGameTickTimeout, time + load_time});
-    });
-    // A divergence changes the match to state frames, for which every standby loads the game again.
-    const bool has_diverged = std::ranges::any_of(state.incidents, [&](const Incident& incident) {
-      return incident.kind == Incident::Kind::kStandbyDiverged && incident.match == &match &&
-             TimeInterval{interval.start - load_time, part.end}.contains(incident.interval.start);
-    });
-    return !replicas.empty() && (is_disabled(replicas.front()) || has_lost_game) &&
-           std::ranges::all_of(replicas.subspan(1), [&](const PlacedReplica& standby) {
-             return is_disabled(standby) || has_diverged ||
-                    has_become_standby(match, standby.id, {interval.start - load_time, part.end});
-           });
-  };
-  return load_time >= kMinExemptLoadTime &&
-         holds_in_any_configuration_or_proposal(match, extend_start(interval, kPrimaryFaultTimeout),
-                                                has_no_loaded_replica);
-}
-
-bool was_waiting_for_throttled_machine(const RunState& state, const TrackedMatch& match,
-                                       const TimeInterval& interval) {
-  const auto is_unfit = [&](const Fault& fault) {
-    return prevents_placement(fault, state.scenario) || is_throttle(fault, state.scenario);
-  };
-  return state.faults.count_healthy_machines(interval, is_unfit) < 2 &&
-         count_usable_machines(state, interval) >= 2 &&
-         !had_primary_fault(state, match, interval, is_throttle) &&
-         (had_primary_fault(state, match, interval, is_replica_loss) ||
-          had_fault_of_required_standby(state, match, interval, is_replica_loss));
-}
-
-bool were_known_members_down(const RunState& state, const TrackedMatch& match,
-                             TimePoint disconnect_time) {
-  const TimePoint silence_start = disconnect_time - kSessionTimeout;
-  const auto is_down = [&](const PlacedReplica& replica) {
-    return std::ranges::any_of(
-        state.faults.get_faults(replica.node_index), [&](const AppliedFault& applied) {
-          return takes_replicas(applied.fault.action) &&
-                 applied.interval.contains(silence_start + kObservationDelay) &&
-                 applied.interval.contains(disconnect_time);
-        });
-  };
-  return holds_in_any_configuration(match, {silence_start - kObservationDelay, silence_start},
-                                    [&](Members replicas, const TimeInterval& part) {
-                                      return !part.is_empty() &&
-                                             std::ranges::all_of(replicas, is_down);
-                                    });
 }
 
 bool has_lost_too_many_replicas(const RunState& state, const TrackedMatch& match,

@@ -18,12 +18,6 @@ using FaultFilter = bool (*)(const Fault&, const Scenario&);
 
 [[nodiscard]] bool is_replica_loss(const Fault& fault, const Scenario& scenario);
 
-[[nodiscard]] bool is_throttle(const Fault& fault, const Scenario& scenario);
-
-[[nodiscard]] bool is_loss_or_throttle(const Fault& fault, const Scenario& scenario);
-
-[[nodiscard]] bool is_severe_cpu_overload(const Fault& fault, const Scenario& scenario);
-
 [[nodiscard]] bool exceeds_tolerance(const RunState& state, const TrackedMatch& match,
                                      const TimeInterval& interval, FaultFilter filter);
 
@@ -67,26 +61,6 @@ using FaultFilter = bool (*)(const Fault&, const Scenario&);
 // A takeover that finds no quorum leaves its standby sealed after the primary's fault has ended.
 [[nodiscard]] bool had_primary_fault_without_quorum(const RunState& state,
                                                     const TrackedMatch& match, TimePoint end_time);
-
-// A standby that has diverged cannot lead until the primary has sent it the full state.
-[[nodiscard]] bool was_primary_lost_during_divergence(const RunState& state,
-                                                      const TrackedMatch& match,
-                                                      const TimeInterval& interval);
-
-// A takeover waits if the primary or its game fails while each remaining standby is still loading
-// the game.
-[[nodiscard]] bool was_waiting_for_game_load(const RunState& state, const TrackedMatch& match,
-                                             const TimeInterval& interval);
-
-// The match has lost a replica that it needs, and only throttled machines can take the next.
-[[nodiscard]] bool was_waiting_for_throttled_machine(const RunState& state,
-                                                     const TrackedMatch& match,
-                                                     const TimeInterval& interval);
-
-// A client knows only the members that it last heard of. If all their machines stay down, it needs
-// a new token, even if the match has survived on members that were added in between.
-[[nodiscard]] bool were_known_members_down(const RunState& state, const TrackedMatch& match,
-                                           TimePoint disconnect_time);
 
 // True if faults took more replicas of `match` at once during `interval` than it tolerates.
 [[nodiscard]] bool has_lost_too_many_replicas(const RunState& state, const TrackedMatch& match,

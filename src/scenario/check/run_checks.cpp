@@ -7,7 +7,6 @@
 #include <set>
 
 #include "scenario/check/fault_facts.h"
-#include "scenario/check/known_issue.h"
 #include "scenario/check/overload_check.h"
 #include "tickwire/connection_status.h"
 
@@ -19,30 +18,17 @@ using namespace fault_facts;
 // A match aborts once its replicas have been unreachable for 10 s.
 constexpr Duration kMaxAbortDelay = 15s;
 
-// Why a promise was missed. The default value means that nothing explains it.
-struct Explanation {
-  bool is_beyond_failure_model = false;
-  std::string_view known_issue{};  // See mark_known_issue.
-
-  [[nodiscard]] bool is_empty() const { return !is_beyond_failure_model && known_issue.empty(); }
-};
-
-// Explains the match's abort, if it had one, by the faults before `time`.
-Explanation explain_abort(const RunState& state, const TrackedMatch& match, TimePoint time) {
+// True if the match was aborted, and a request or the faults before `time` justify that.
+bool is_abort_justified(const RunState& state, const TrackedMatch& match, TimePoint time) {
   if (match.state != TrackedMatch::State::kAborted || time <= match.end_time - kMaxAbortDelay) {
-    return {};
+    return false;
   }
   const TimeInterval interval{match.end_time - kMaxAbortDelay, time};
   const bool was_requested =
       time > match.end_request_time && match.abort_reason.starts_with("the backend aborted");
-  if (state.options.allows_aborts || was_requested ||
-      has_lost_too_many_replicas(state, match, interval) ||
-      was_majority_killed_or_partitioned(state, match, interval)) {
-    return {.is_beyond_failure_model = true};
-  }
-  return {.known_issue = was_primary_lost_during_divergence(state, match, interval)
-                             ? "PlayResumesIfThePrimaryFailsRightAfterADivergence"
-                             : ""};
+  return state.options.allows_aborts || was_requested ||
+         has_lost_too_many_replicas(state, match, interval) ||
+         was_majority_killed_or_partitioned(state, match, interval);
 }
 
 // True if no design could have kept the match playing during `interval`. Without a quorum,
@@ -55,7 +41,7 @@ bool was_match_disabled(const RunState& state, const TrackedMatch& match,
   const bool needs_new_member = had_primary_fault(state, match, extended, disables_replicas) ||
                                 had_fault_of_required_standby(state, match, extended) ||
                                 exceeds_tolerance(state, match, extended, disables_replicas);
-  return explain_abort(state, match, interval.end).is_beyond_failure_model ||
+  return is_abort_justified(state, match, interval.end) ||
          (needs_new_member &&
           (exceeds_tolerance(state, match, extended, disables_replicas) ||
            count_usable_machines(state, extended) < std::min(machine_count, 2))) ||
@@ -166,7 +152,7 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
               had_no_quorum(state, match, interval)) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kDisconnect:
-      return explain_abort(state, match, interval.end).is_beyond_failure_model ||
+      return is_abort_justified(state, match, interval.end) ||
              (may_have_ended(match, interval.start - kSessionTimeout + kPrimaryFaultTimeout) &&
               incident.description.ends_with(to_string(DisconnectReason::kConnectTimedOut))) ||
              (was_match_disabled(state, match, TimeInterval::of_instant(interval.start)) &&
@@ -191,50 +177,6 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
              has_lost_all_replicas(state, match, extend_start(interval, kRecoveryTime));
   }
   return false;
-}
-
-// Returns the known issue that explains an unexpected incident, or an empty string.
-std::string_view find_known_issue(const RunState& state, const Incident& incident) {
-  using enum Incident::Kind;
-  const TrackedMatch& match = *incident.match;
-  const TimeInterval& interval = incident.interval;
-  if (incident.kind == kOverloadRefusal || incident.kind == kStandbyDiverged ||
-      incident.kind == kUndecodable) {
-    return {};
-  }
-  if (const Explanation abort = explain_abort(state, match, interval.end); !abort.is_empty()) {
-    return abort.known_issue;
-  }
-  if ((incident.kind == kDisconnect || incident.kind == kResumeMissed) &&
-      was_waiting_for_throttled_machine(state, match, extend_start(interval, kObservationDelay))) {
-    return "TakeoverCompletesIfTheOnlyOtherMachineIsThrottled";
-  }
-  if (incident.kind == kDisconnect) {
-    return were_known_members_down(state, match, interval.start)
-               ? "ClientFindsItsMatchAfterEveryMachineThatItKnowsHasFailed"
-               : "";
-  }
-  // A client has a second deadline, which is later by the load time.
-  if (incident.kind != kNotDrained && interval.get_duration() <= kPrimaryFaultTimeout &&
-      was_waiting_for_game_load(state, match, interval)) {
-    return "PlayResumesIfThePrimaryFailsWhileItsNewStandbyLoads";
-  }
-  const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
-  if (incident.kind == kRateMissed && state.matches.size() > 1 &&
-      had_primary_fault(state, match, interval, is_severe_cpu_overload)) {
-    return "OnlyMatchOfASlowWorkerMovesToAWorkerWithPlayers";
-  }
-  if ((incident.kind != kResumeMissed && incident.kind != kRateMissed) ||
-      !had_no_quorum(state, match, extended, is_loss_or_throttle)) {
-    return {};
-  }
-  if (had_primary_fault(state, match, extended, is_throttle)) {
-    return "PlayResumesIfAPrimaryIsThrottledAndTwoMachinesAreLeft";
-  }
-  return incident.kind == kRateMissed &&
-                 had_fault_of_required_standby(state, match, interval, is_throttle)
-             ? "PlayContinuesIfNoMachineCanReplaceTheStandby"
-             : "";
 }
 
 std::string_view describe_check(Incident::Kind kind) {
@@ -278,32 +220,28 @@ bool has_measured_no_match(const RunState& state) {
 std::vector<std::string> list_run_failures(const RunState& state) {
   std::vector<std::string> failures;
   for (const TrackedMatch& match : state.matches) {
-    const Explanation abort =
-        explain_abort(state, match, TimeInterval{{}, match.end_time}.extend_end(1ns).end);
-    if (match.state == TrackedMatch::State::kAborted && !abort.is_beyond_failure_model) {
-      failures.push_back(mark_known_issue(
-          abort.known_issue, fmt::format("{} aborted {:.3f} s after the start, though it lost no "
-                                         "more replicas than it tolerates: {}",
-                                         match.id, to_seconds(match.end_time - state.start_time),
-                                         match.abort_reason)));
+    if (match.state == TrackedMatch::State::kAborted &&
+        !is_abort_justified(state, match, TimeInterval{{}, match.end_time}.extend_end(1ns).end)) {
+      failures.push_back(
+          fmt::format("{} aborted {:.3f} s after the start, though it lost no more replicas than "
+                      "it tolerates: {}",
+                      match.id, to_seconds(match.end_time - state.start_time), match.abort_reason));
     }
     if (!state.options.is_cluster_external && had_members_on_one_machine(state, match)) {
       failures.push_back(fmt::format("{} had two replicas on one machine", match.id));
     }
   }
-  std::map<std::pair<Incident::Kind, std::string_view>, std::vector<const Incident*>> groups;
+  std::map<Incident::Kind, std::vector<const Incident*>> groups;
   for (const Incident& incident : state.incidents) {
     if (!is_expected_incident(state, incident)) {
-      groups[{incident.kind, find_known_issue(state, incident)}].push_back(&incident);
+      groups[incident.kind].push_back(&incident);
     }
   }
-  for (const auto& [key, incidents] : groups) {
+  for (const auto& [kind, incidents] : groups) {
     const Incident& first = *incidents.front();
-    failures.push_back(mark_known_issue(
-        key.second,
-        fmt::format("{} {}; the first, {:.3f} s after the start: {} {}", incidents.size(),
-                    describe_check(key.first), to_seconds(first.interval.start - state.start_time),
-                    first.match->id, first.description)));
+    failures.push_back(fmt::format(
+        "{} {}; the first, {:.3f} s after the start: {} {}", incidents.size(), describe_check(kind),
+        to_seconds(first.interval.start - state.start_time), first.match->id, first.description));
   }
   if (failures.empty() && has_measured_no_match(state)) {
     failures.push_back(

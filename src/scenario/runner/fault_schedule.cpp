@@ -97,7 +97,6 @@ void FaultSchedule::handle_game_crash(TrackedMatch& match, const NodeEvent& even
         fmt::format("the game of {} crashed {:.3f} s after the start, and no fault explains it: {}",
                     match.id, to_seconds(state_.get_now() - state_.start_time), event.detail));
   }
-  match.game_crash_times.push_back(state_.get_now());
   handle_primary_fault(match, {.action = FaultAction::kDrain});  // Both end in a handover.
 }
 

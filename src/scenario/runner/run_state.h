@@ -66,8 +66,7 @@ struct TrackedMatch {
   bool is_status_requested = false;
   bool is_status_stale = false;  // The configuration changed while a request was pending.
   TimePoint end_request_time = kNever;
-  bool has_ended_early = false;  // By the rules of the game.
-  std::vector<TimePoint> game_crash_times{};
+  bool has_ended_early = false;           // By the rules of the game.
   std::vector<TimePoint> outage_times{};  // Of the faults that disabled a working primary.
   // Of the faults of the only standby, and of those that can make the primary hand over.
   std::vector<TimePoint> stall_fault_times{};

@@ -5,7 +5,6 @@
 #include <optional>
 #include <thread>
 
-#include "scenario/check/known_issue.h"
 #include "scenario/report/report.h"
 #include "scenario/simulation/random_scenario.h"
 #include "scenario/simulation/simulation.h"
@@ -36,8 +35,7 @@ class Sweep {
  private:
   struct Outcome {
     SimulationResult result;
-    std::vector<std::string> failures;  // Those that no known issue explains.
-    std::set<std::string> known_issues;
+    std::vector<std::string> failures;
   };
 
   std::optional<std::uint64_t> take_seed() {
@@ -58,9 +56,6 @@ class Sweep {
     }
     const std::scoped_lock lock(mutex_);
     add_to_totals(outcome.result);
-    for (const std::string& issue : outcome.known_issues) {
-      summary_.known_issue_seeds[issue].insert(seed);
-    }
     if (!failure.messages.empty()) {
       summary_.failed_seeds.push_back(seed);
       if (options_.handle_failure) {
@@ -76,21 +71,16 @@ class Sweep {
     Outcome outcome{.result = simulate_scenario(scenario, application_)};
     const Report report = build_report(scenario, RunMode::kSimulated, outcome.result.record,
                                        outcome.result.check_result);
-    for (const std::string& failure : report.at("failures").get<std::vector<std::string>>()) {
-      if (const std::string_view issue = get_known_issue(failure); issue.empty()) {
-        outcome.failures.push_back(failure);
-      } else {
-        outcome.known_issues.emplace(issue);
-      }
-    }
+    report.at("failures").get_to(outcome.failures);
     return outcome;
   }
 
+  // A reduction must keep the number of failures, so that a mild one does not replace a violation.
   void minimize_faults(SweepFailure& failure) const {
     for (std::size_t index = failure.scenario.faults.size(); index-- > 0;) {
       Scenario reduced = failure.scenario;
       reduced.faults.erase(reduced.faults.begin() + static_cast<std::ptrdiff_t>(index));
-      if (Outcome outcome = simulate(reduced); !outcome.failures.empty()) {
+      if (Outcome outcome = simulate(reduced); outcome.failures.size() >= failure.messages.size()) {
         failure = {.scenario = std::move(reduced), .messages = std::move(outcome.failures)};
       }
     }

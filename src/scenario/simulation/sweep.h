@@ -2,8 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -33,8 +31,6 @@ struct SweepOptions {
 struct SweepSummary {
   std::uint64_t seed_count = 0;
   std::vector<std::uint64_t> failed_seeds;  // Ascending.
-  // By the name of a known issue's test: the seeds with a failure that it explains.
-  std::map<std::string, std::set<std::uint64_t>> known_issue_seeds;
   // Totals, which show what the sweep has exercised.
   std::uint64_t fault_count = 0;
   std::uint64_t primary_change_count = 0;
