@@ -15,3 +15,6 @@
 before the refusal. The late primaries then made up one snapshot each, and the detector, which needs four gaps of 45 ms on average, saw the minimum rate again after 83 to 162 ms.
 The check allowed 100 ms. It now also accepts a client that had the minimum rate within 100 ms before the refusal and within 200 ms after it. For a client that was above
 that rate before, the limit is still 100 ms, so `NoMatchIsRefusedAboveTheMinimumRate` still fails as expected: in the three seeds that were read, by 1 to 7 ms.
+
+`SlowOnlyStandbyIsReplaced` is expected to fail, but its 400 seeds came to pass. The bug is still there, in 8 of 1,006 seeds, so its search now starts among those.
+`NoMatchIsRefusedAboveTheMinimumRate` starts at its file's seed again.

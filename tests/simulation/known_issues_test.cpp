@@ -172,9 +172,10 @@ TEST(SlowLinkTest, PlayResumesIfAThrottledPrimaryHasFiveVoters) {
   expect_no_failure(read_open_fault("sweep_2003490"), kLateResume);
 }
 
-// About one seed in a hundred fails.
+// About one seed in 125 fails, but none of the 400 after the file's own.
 TEST(SlowMachineKnownIssueTest, SlowOnlyStandbyIsReplaced) {
-  expect_known_scenario_failure(read_open_fault("sweep_9051595"), kLowRate, 400);
+  expect_known_scenario_failure(
+      read_scenario("journal/open-faults/sweep_9051595", {"seed=9052080"}), kLowRate, 400);
 }
 
 TEST(SlowMachineKnownIssueTest, SlowNetworkOfAPrimaryAddsNoLag) {
@@ -270,10 +271,8 @@ TEST(OverloadScenarioTest, BacklogAfterAPauseRefusesNoJoin) {
 }
 
 TEST(OverloadKnownIssueTest, NoMatchIsRefusedAboveTheMinimumRate) {
-  // One seed in twelve fails, and each takes 25 s with a sanitizer. So start at a failing one.
-  expect_known_scenario_failure(
-      read_scenario("journal/open-faults/sweep_10009526", {"seed=10009558"}),
-      "had not lowered its snapshot rate");
+  expect_known_scenario_failure(read_open_fault("sweep_10009526"),
+                                "had not lowered its snapshot rate");
 }
 
 TEST(OverloadScenarioTest, NoJoinIsRefusedAboveTheMinimumRate) {
