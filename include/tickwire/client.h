@@ -70,7 +70,7 @@ struct ClientOptions {
   EventTiming event_timing = EventTiming::kImmediate;
   Duration connect_timeout = std::chrono::seconds(10);
 
-  // With more unacknowledged inputs than this, prediction pauses until the server catches up.
+  // With more unreplicated inputs than this, prediction pauses until the server catches up.
   std::size_t max_predicted_input_count = 64;
   // How fast `get_smoothed` forgets a correction. Zero disables smoothing.
   Duration correction_half_life = std::chrono::milliseconds(50);
