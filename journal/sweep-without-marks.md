@@ -13,7 +13,7 @@ The minimization had a similar gap: it kept any reduction that still failed, so 
 | Stop drawing the faults of the open bugs | Not built. Those faults also find other bugs. |
 | Delete the marks, and list the expected failures by scenario file | Chosen. It deletes about 200 lines of the checks. |
 
-The short sweep of the tests has 4 such files in 2,000 seeds. Each seed must fail, and only with the symptoms in its file. A reduction must now keep the number of failures.
+The short sweep of the tests has 5 such files in 2,000 seeds. Each seed must fail, and only with the symptoms in its file. A reduction must now keep the number of failures.
 
 The cost is that a change of timing can add or remove a file, and that a long sweep of any game exits with 1.
 
@@ -36,7 +36,8 @@ Simulated, with the arena. The two rows have different seeds, and the second has
 | No match was created in the run's time | 2 | Not traced |
 | An abort | 1 | Its game wrongly declares determinism. |
 
-The minimized files of 34 of them also fail at 1418bb65. Those of 71001970, 71002504, 71005938, 71014072 and 71016499 pass there, which may be timing or a regression.
+The minimized files of 34 of them also fail at 1418bb65. Those of 71001970, 71002504, 71005938, 71014072 and 71016499 pass there. Four were run with 100
+seeds each. They failed 48, 0, 18 and 10 times at 1418bb65, and 43, 1, 24 and 13 times after the fixes, so they show no clear regression. 71002504 was not compared.
 
 The first row also found [a standby that missed a decided record](bugs/standby-misses-decided-record.md).
 
