@@ -98,6 +98,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Voters that outlive a restart, and other late findings](restored-voters.md)
 - [The lists of deleted and ported tests, and their review](test-changes/review.md)
 - [The review of the changed tests of the codec, pacing and frames](test-changes/codec-and-pacing.md)
+- [The checks of acknowledged inputs](test-changes/input-acknowledgements.md)
 - [One saved tick for a finished match](saved-tick.md)
 - [Round trips and timeouts of store requests](store-round-trips.md)
 - [What a batch of reports waits for](store-locks.md)

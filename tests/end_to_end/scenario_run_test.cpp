@@ -93,6 +93,7 @@ TEST_F(ScenarioRunTest, PlayContinuesWithACleanHistoryAfterThePrimaryIsKilled) {
   expect_safe_failover(run.record, run.check_result);
   for (const ClientHistory& client : run.record.players.matches.at("match-0").history.clients) {
     EXPECT_TRUE(client.expects_all_inputs);
+    EXPECT_EQ(client.get_acknowledged_sequence(), client.replicated_sequence);
     EXPECT_EQ(client.expects_events_through_tick, ClientHistory::kAllTicks);
   }
 }

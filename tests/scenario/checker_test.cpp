@@ -68,7 +68,8 @@ class CheckerTest : public testing::Test {
     for (const FrameInput& entry : frame.inputs) {
       if (entry.player == player) {
         client.record_input(*game.schema, entry.sequence, entry.input, now);
-        client.acknowledged_sequence = entry.sequence;
+        client.replicated_sequence = entry.sequence;
+        client.acknowledgements.push_back({entry.sequence, now});
       }
     }
     for (std::size_t index = 0; index < frame.events.size(); ++index) {
@@ -155,13 +156,48 @@ TEST_F(CheckerTest, HistoryFileRoundTripsAndDetectsCorruption) {
   EXPECT_EQ(decode_history(bytes).get_status().get_code(), StatusCode::kDataLoss);
 }
 
-TEST_F(CheckerTest, AcknowledgedInputThatWasNotAppliedIsLost) {
-  get_client().record_input(*game.schema, ++get_client().acknowledged_sequence, {}, {});
+TEST_F(CheckerTest, ReplicatedInputThatWasNotAppliedIsLostUnlessTheMatchAborted) {
+  get_client().expects_events_through_tick = 0;
+  get_client().record_input(*game.schema, ++get_client().replicated_sequence, {}, {});
+  EXPECT_THAT(find_violations(), ElementsAre(kInputLost));
+  history.is_aborted = true;
+  EXPECT_THAT(find_violations(), IsEmpty());
+}
+
+TEST_F(CheckerTest, AcknowledgedInputThatWasNotAppliedIsLostEvenAfterAnAbort) {
+  history.is_aborted = true;
+  get_client().record_input(*game.schema, ++get_client().replicated_sequence, {}, {});
+  get_client().acknowledgements.push_back({get_client().replicated_sequence, get_tick_time(61)});
+  EXPECT_THAT(check_history(get_sources()).failures,
+              ElementsAre(HasSubstr("was acknowledged, but never applied")));
+}
+
+TEST_F(CheckerTest, AcknowledgedInputOfASessionAfterTheJournalsEndIsLost) {
+  history.is_aborted = true;
+  history.clients.push_back(
+      {.player_id = "late", .inputs = {{.sequence = 7}}, .views = {{.tick = 70}}});
+  history.clients.back().acknowledgements = {{.sequence = 6}};  // Of an earlier session.
+  EXPECT_THAT(find_violations(), IsEmpty());
+  history.clients.back().acknowledgements.push_back({.sequence = 7});
   EXPECT_THAT(find_violations(), ElementsAre(kInputLost));
 }
 
-TEST_F(CheckerTest, UnacknowledgedInputIsLostOnlyAfterADrain) {
-  get_client().record_input(*game.schema, get_client().acknowledged_sequence + 1, {}, {});
+TEST_F(CheckerTest, InputAcknowledgedBeforeItsSyncIsLost) {
+  get_client().acknowledgements[7].delivery_time -= 2ms;
+  EXPECT_THAT(check_history(get_sources()).failures,
+              ElementsAre(HasSubstr("acknowledged while it was on 0 of 2 required disks")));
+}
+
+TEST_F(CheckerTest, EndOfTheMatchMustAcknowledgeEveryReplicatedInput) {
+  get_client().acknowledgements.pop_back();
+  EXPECT_THAT(check_history(get_sources()).failures,
+              ElementsAre(HasSubstr("was not acknowledged before the end")));
+  get_client().expects_events_through_tick = 0;
+  EXPECT_THAT(find_violations(), IsEmpty());
+}
+
+TEST_F(CheckerTest, UnreplicatedInputIsLostOnlyAfterADrain) {
+  get_client().record_input(*game.schema, get_client().replicated_sequence + 1, {}, {});
   EXPECT_THAT(find_violations(), ElementsAre(kInputLost));
   get_client().expects_all_inputs = false;
   EXPECT_THAT(find_violations(), IsEmpty());
@@ -214,7 +250,7 @@ TEST_F(CheckerTest, EventThatIsInNoJournalIsUndoneEvenAfterAnAbort) {
   history.is_aborted = true;
   journaling_nodes.clear();
   play_ticks(15);
-  EXPECT_THAT(find_violations(), ElementsAre(kEventUndone));
+  EXPECT_THAT(find_violations(), ElementsAre(kInputLost, kEventUndone));
 }
 
 TEST_F(CheckerTest, EventOfAnotherAudienceIsReported) {
@@ -225,7 +261,7 @@ TEST_F(CheckerTest, EventOfAnotherAudienceIsReported) {
 TEST_F(CheckerTest, EventOnOneDiskIsUndoneUnlessADiskIsMissing) {
   journaling_nodes.resize(1);
   play_ticks(15);
-  EXPECT_THAT(find_violations(), ElementsAre(kEventUndone));
+  EXPECT_THAT(find_violations(), ElementsAre(kInputLost, kEventUndone));
   EXPECT_THAT(check_history(get_sources(), {.missing_disk_count = 1}).failures, IsEmpty());
 }
 
@@ -240,14 +276,15 @@ TEST_F(CheckerTest, ArchiveFileOfADeletedLogCountsForTheEventsThatItHas) {
   };
   EXPECT_THAT(check_with_archive(match.get_tick(), "other"), IsEmpty());
   EXPECT_THAT(check_with_archive(match.get_tick(), get_sources()[0].machine),
-              ElementsAre(kEventUndone));
-  EXPECT_THAT(check_with_archive(match.get_tick() / 2, "other"), ElementsAre(kEventUndone));
+              ElementsAre(kInputLost, kEventUndone));
+  EXPECT_THAT(check_with_archive(match.get_tick() / 2, "other"),
+              ElementsAre(kInputLost, kEventUndone));
 }
 
 TEST_F(CheckerTest, TwoCopiesOnOneMachineCountOnce) {
   std::vector<JournalSource> sources = get_sources();
   sources[1].machine = sources[2].machine = sources[0].machine;
-  EXPECT_THAT(list_kinds(check_history(sources)), ElementsAre(kEventUndone));
+  EXPECT_THAT(list_kinds(check_history(sources)), ElementsAre(kInputLost, kEventUndone));
 }
 
 TEST_F(CheckerTest, EventDeliveredBeforeItsSyncIsUndone) {
@@ -324,7 +361,7 @@ TEST_F(CheckerTest, ViewAfterTheJournalsEndIsAForkUnlessTheMatchAborted) {
 }
 
 TEST_F(CheckerTest, MatchWithoutAJournalFails) {
-  EXPECT_THAT(list_kinds(check_history({})), ElementsAre(kEventUndone, kHistoryForked));
+  EXPECT_THAT(list_kinds(check_history({})), ElementsAre(kInputLost, kEventUndone, kHistoryForked));
 }
 
 class CheckerTailTest : public CheckerTest {
@@ -359,6 +396,8 @@ TEST_F(CheckerTailTest, UnsavedTailOfAnAbortedMatchNeedNotBeWhatClientsSaw) {
         hash_input(old_primary_frame.inputs[&client - history.clients.data()].input);
     std::erase_if(client.events,
                   [](const EventRecord& event) { return event.delivery_time > get_tick_time(61); });
+    client.acknowledgements.resize(59);
+    client.expects_events_through_tick = ClientHistory::kAllTicks - 1;
   }
   EXPECT_THAT(find_violations(), Contains(kSnapshotMismatch));
   history.is_aborted = true;
@@ -394,6 +433,10 @@ TEST_F(CheckerTest, EarlierTicksComeFromTheLogOfAnEarlierReplica) {
   play_ticks(15);
   journaling_nodes = {&nodes[3]};
   play_ticks(1);
+  for (ClientHistory& client : history.clients) {
+    client.acknowledgements.pop_back();  // That tick is on one disk.
+    client.expects_events_through_tick = ClientHistory::kAllTicks - 1;
+  }
   const CheckResult result = check_history(get_sources());
   EXPECT_THAT(result.failures, IsEmpty());
   EXPECT_EQ(result.checked.snapshots, 76U * kPlayerCount);

@@ -53,6 +53,17 @@ TEST(AlwaysOnChecksTest, AbortDoesNotExemptSilenceBeforeItsCause) {
               Contains(HasSubstr("fewer than 20 snapshots")));
 }
 
+// Only a third machine can replace a slow disk.
+TEST(AlwaysOnChecksTest, AcknowledgementThatTakesOverTwoSecondsFailsUnlessTwoDisksAreSlow) {
+  const std::string fault =
+      R"(fault = [{ at_s = 1, action = "slow_disk", duration_s = 3, delay_ms = 2500, target = )";
+  EXPECT_THAT(list_failures({}, fault + "'standby' }]"), IsEmpty());
+  EXPECT_THAT(
+      list_failures({"cluster.standby_count=1", "cluster.node_count=2"}, fault + "'standby' }]"),
+      Contains(HasSubstr("was not acknowledged within 2 s")));
+  EXPECT_THAT(list_failures({}, fault + "'all_nodes' }]"), IsEmpty());
+}
+
 TEST(AlwaysOnChecksTest, MatchThatEndsWhileItHasNoClientIsNoFailure) {
   EXPECT_THAT(list_failures({"duration_s=120", "match.player_count=1", "world.match_duration_s=3",
                              "players.churn_per_minute=120"}),

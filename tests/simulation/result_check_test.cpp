@@ -244,6 +244,9 @@ TEST_F(FinishedMatchCheckTest, EachKindOfWrongAnswerFails) {
   EXPECT_THAT(check_read(), ElementsAre(HasSubstr("is not_found")));
   read.saved_event_count = 4;
   EXPECT_THAT(check_read(), ElementsAre(HasSubstr("before event 5, which p received")));
+  players.matches["m"].history.last_acknowledged_tick = correct.result->saved_tick;
+  --read.result->saved_tick;
+  EXPECT_THAT(check_read(), ElementsAre(HasSubstr("before the acknowledged input")));
 
   ++read.result->saved_tick;
   const BackendHistory history{.reads = {correct, read}, .unsaved_event = 7};

@@ -14,8 +14,10 @@ namespace {
 
 // Frame times vary by this share, so that frames take every phase relative to the ticks.
 constexpr double kFrameTimeVariation = 0.05;
-// A client is playing if it has had a view and an input acknowledgement within this time.
+// A client is playing if it has had a view and a replicated input within this time.
 constexpr Duration kMaxPlayGap = 500ms;
+// From an input's replication, while later inputs are replicated too.
+constexpr Duration kMaxAcknowledgementDelay = 2s;
 // The 10 s session timeout, less the interval at which an idle side sends.
 constexpr Duration kMinDisconnectingOutage = 9500ms;
 // These two keep what waits in a socket far below the size of its buffer.
@@ -289,8 +291,13 @@ void BotPlayer::handle_view(const World& view, const ViewChanges& /*changes*/) {
 }
 
 void BotPlayer::handle_input_replication(InputSequence sequence) {
+  history_.replicated_sequence = std::max(history_.replicated_sequence, sequence);
+  check_acknowledgement_delay();
   meter_.record_acknowledgement(now_);
-  history_.acknowledged_sequence = std::max(history_.acknowledged_sequence, sequence);
+}
+
+void BotPlayer::handle_input_acknowledgement(InputSequence sequence) {
+  history_.acknowledgements.push_back({sequence, now_});
 }
 
 void BotPlayer::prefetch_state() const {
@@ -421,6 +428,19 @@ void BotPlayer::check_external_resumption() {
   }
 }
 
+// A gap in play restarts the wait, because `check_resumption` covers it.
+void BotPlayer::check_acknowledgement_delay() {
+  if (history_.get_acknowledged_sequence() < awaited_sequence_ &&
+      meter_.get_last_acknowledgement_time() >= now_ - kMaxPlayGap) {
+    if (now_ - awaited_replication_time_ <= kMaxAcknowledgementDelay) {
+      return;
+    }
+    send_notice(PlayerNotice::Kind::kAcknowledgementMissed, {awaited_replication_time_, now_});
+  }
+  awaited_sequence_ = history_.replicated_sequence;
+  awaited_replication_time_ = now_;
+}
+
 void BotPlayer::check_decoding() {
   const std::uint64_t count = client_->get_stats(get_client_time()).undecodable_snapshot_count;
   if (std::exchange(undecodable_count_, count) != count) {
@@ -444,7 +464,7 @@ void BotPlayer::check_snapshot_rate() {
 }
 
 void BotPlayer::advance_drain() {
-  if (input_phase_ == InputPhase::kDraining && client_->has_view() && !has_unacknowledged_input()) {
+  if (input_phase_ == InputPhase::kDraining && client_->has_view() && !has_unreplicated_input()) {
     input_phase_ = InputPhase::kDrained;
     history_.expects_all_inputs = true;
     send_notice(PlayerNotice::Kind::kInputsDrained, TimeInterval::of_instant(now_));
@@ -488,13 +508,12 @@ void BotPlayer::send_notice(PlayerNotice::Kind kind, const TimeInterval& interva
                              .last_play_time = get_last_play_time()});
 }
 
-bool BotPlayer::has_unacknowledged_input() const {
-  return !history_.inputs.empty() &&
-         history_.inputs.back().sequence > history_.acknowledged_sequence;
+bool BotPlayer::has_unreplicated_input() const {
+  return !history_.inputs.empty() && history_.inputs.back().sequence > history_.replicated_sequence;
 }
 
 std::optional<TimePoint> BotPlayer::get_last_play_time() const {
-  return client_ && has_unacknowledged_input()
+  return client_ && has_unreplicated_input()
              ? std::min(meter_.get_last_view_time(), meter_.get_last_acknowledgement_time())
              : meter_.get_last_view_time();
 }

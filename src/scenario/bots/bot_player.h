@@ -56,6 +56,7 @@ class BotPlayer final : private ClientListener {
   void handle_primary_change(Term term) override;
   void handle_view(const World& view, const ViewChanges& changes) override;
   void handle_input_replication(InputSequence sequence) override;
+  void handle_input_acknowledgement(InputSequence sequence) override;
 
   std::vector<Path> create_paths(TimePoint now);
   Status connect(const std::string& token);
@@ -71,13 +72,14 @@ class BotPlayer final : private ClientListener {
   void deliver_events();
   void check_resumption();
   void check_external_resumption();
+  void check_acknowledgement_delay();
   void check_decoding();
   void check_snapshot_rate();
   void advance_drain();
   void handle_disconnect();
   void stop_with_notice(PlayerNotice::Kind kind, std::string reason = {});
   void send_notice(PlayerNotice::Kind kind, const TimeInterval& interval, std::string reason = {});
-  [[nodiscard]] bool has_unacknowledged_input() const;
+  [[nodiscard]] bool has_unreplicated_input() const;
   [[nodiscard]] std::optional<TimePoint> get_last_play_time() const;
   [[nodiscard]] TimePoint get_client_time() const;
 
@@ -111,6 +113,9 @@ class BotPlayer final : private ClientListener {
   std::vector<TimeInterval> resume_windows_;
   std::optional<ExternalFault> external_fault_;  // Until the client has resumed.
   std::optional<TrafficSecond> previous_second_;
+  // An input that was replicated at `awaited_replication_time_`, and that is to be acknowledged.
+  InputSequence awaited_sequence_ = 0;
+  TimePoint awaited_replication_time_;
 };
 
 }  // namespace tickwire

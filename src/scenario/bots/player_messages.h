@@ -23,11 +23,11 @@ struct StartClient {
   Duration path_delay{};        // Half the round trip of the real network, outside the link model.
   bool hashes_views = true;     // If false, the checker sees only the order of the views.
 };
-// Leaves the match once every input is acknowledged.
+// Leaves the match once every input is replicated.
 struct LeaveMatch {};
 // Stops without a word to the server.
 struct CrashClient {};
-// Submits no further input, and reports kInputsDrained once every input is acknowledged.
+// Submits no further input, and reports kInputsDrained once every input is replicated.
 struct StopInputs {};
 struct RebindSocket {};
 struct CrashGame {
@@ -60,8 +60,9 @@ struct PlayerNotice {
     kPrimaryChanged,  // Only with an external cluster, whose nodes report nothing.
     kResumeMissed,
     kRateMissed,  // The server sent fewer than 20 snapshots per second on a link that carries them.
-    kUndecodable,  // The client has rejected snapshots, which no loss or delay explains.
-    kMinimumRate,  // An interval of MinimumRateDetector has started or ended.
+    kUndecodable,            // The client has rejected snapshots, which no loss or delay explains.
+    kAcknowledgementMissed,  // Inputs were replicated throughout, but one was not acknowledged.
+    kMinimumRate,            // An interval of MinimumRateDetector has started or ended.
     // After each of the following, the client is gone.
     kLeft,
     kMatchEnded,

@@ -52,6 +52,34 @@ std::optional<Tick> find_session_tick(const ClientHistory& client, const EventLo
   return std::nullopt;
 }
 
+// A rejoin also acknowledges the inputs of the player's earlier sessions.
+bool has_acknowledged_input(const ClientHistory& client) {
+  return !client.inputs.empty() &&
+         client.get_acknowledged_sequence() >= client.inputs.front().sequence;
+}
+
+SessionEnd get_session_end(const ReplayedSession& session, const MatchHistory& history,
+                           const MatchJournal& journal) {
+  if (session.end_event) {
+    return SessionEnd::kComplete;
+  }
+  if (session.last_tick != journal.get_last_tick()) {
+    return SessionEnd::kInGap;
+  }
+  return history.is_aborted ? SessionEnd::kAborted : SessionEnd::kComplete;
+}
+
+// For a client whose session is after the end of the journals.
+void check_inputs_without_frames(const ClientHistory& client, CheckResult& result) {
+  result.unchecked.inputs += client.inputs.size();
+  if (has_acknowledged_input(client)) {
+    result.add_violation(
+        ViolationKind::kInputLost,
+        fmt::format("player \"{}\": input {} was acknowledged, but is in no journal",
+                    client.player_id, client.get_acknowledged_sequence()));
+  }
+}
+
 void check_clients(const MatchHistory& history, const MatchJournal& journal, const EventLog& events,
                    const SessionTracker& sessions, MatchCheckResult& output) {
   CheckResult& result = output.result;
@@ -59,7 +87,8 @@ void check_clients(const MatchHistory& history, const MatchJournal& journal, con
   for (std::size_t index = 0; index < history.clients.size(); ++index) {
     const ClientHistory& client = history.clients[index];
     std::optional<Tick> tick = find_session_tick(client, events);
-    if (tick > last_authoritative_tick) {
+    // An acknowledgement proves that the tick is saved, even if no log has recorded that.
+    if (tick > last_authoritative_tick && !has_acknowledged_input(client)) {
       tick.reset();
     }
     const ReplayedSession* const session =
@@ -70,15 +99,14 @@ void check_clients(const MatchHistory& history, const MatchJournal& journal, con
                         required_tick == 0 ? 0 : events.count_events_through(required_tick),
                         result);
     if (session != nullptr) {
-      const bool is_session_complete =
-          session->end_event ||
-          (session->last_tick == journal.get_last_tick() && !history.is_aborted);
-      output.input_ticks[index] =
-          check_client_inputs(client, *session, is_session_complete, result);
+      output.input_ticks[index] = check_client_inputs(
+          client, *session, get_session_end(*session, history, journal), result);
     } else if (tick && journal.find_piece(*tick) != nullptr) {
       result.add_violation(ViolationKind::kHistoryForked,
                            fmt::format("player \"{}\" received tick {}, in which it has no session",
                                        client.player_id, *tick));
+    } else if (tick > journal.get_last_tick()) {
+      check_inputs_without_frames(client, result);
     } else {
       result.unchecked.inputs += client.inputs.size();
     }
@@ -88,7 +116,7 @@ void check_clients(const MatchHistory& history, const MatchJournal& journal, con
 void check_without_journal(const MatchHistory& history, CheckResult& result) {
   for (const ClientHistory& client : history.clients) {
     check_client_events(client, nullptr, EventLog(), 0, result);
-    result.unchecked.inputs += client.inputs.size();
+    check_inputs_without_frames(client, result);
   }
 }
 
@@ -117,7 +145,8 @@ struct Checker::State {
           })) {
         continue;
       }
-      ArchivedEvents& archive = archives.emplace_back(ArchivedEvents{source->machine});
+      ArchivedEvents& archive = archives.emplace_back(
+          ArchivedEvents{source->machine, reader->get_summary().position.tick});
       std::ignore =
           reader->read_events(reader->get_summary().first_event, [&](const EventView& event) {
             archive.content_hashes[event.sequence] =
@@ -175,8 +204,10 @@ struct Checker::State {
           fmt::format("no journal has the events 1 to {}", events.get_first_sequence() - 1));
     }
     check_clients(history, journal, events, sessions, output);
-    check_event_copies(history, journal, events, copies, read_archives(history.match_id, copies),
-                       options.missing_disk_count, result);
+    const std::vector<ArchivedEvents> archives = read_archives(history.match_id, copies);
+    check_event_copies(history, journal, events, copies, archives, options.missing_disk_count,
+                       result);
+    check_input_copies(history, journal, copies, archives, options.missing_disk_count, output);
   }
 };
 

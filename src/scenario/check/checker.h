@@ -69,6 +69,7 @@ struct MatchCheckResult {
   CheckResult result;
   // By client and input of the history: the tick that applied it, or 0 if none is known.
   std::vector<std::vector<Tick>> input_ticks;
+  Tick last_acknowledged_tick = 0;  // The last of those ticks with an acknowledged input.
 };
 
 // The journal directory of one node.
@@ -78,8 +79,8 @@ struct JournalSource {
   // A disk that was wiped or replaced by an older copy, as it was at that time. It counts as a copy
   // of an event, but an event that only lost disks hold is undone unless `allows_data_loss`.
   bool is_lost = false;
-  // In the simulator, the same object as `files`. If all sources have one, each event must have
-  // been synced on two machines before its first delivery.
+  // In the simulator, the same object as `files`. If all sources have one, each event and input
+  // must have been synced on two machines before its first delivery or its acknowledgement.
   const MemoryFileSystem* simulated_disk = nullptr;
 };
 

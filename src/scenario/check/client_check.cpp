@@ -64,22 +64,27 @@ std::uint64_t hash_content(const EventView& event) {
 }  // namespace
 
 std::vector<Tick> check_client_inputs(const ClientHistory& client, const ReplayedSession& session,
-                                      bool is_session_complete, CheckResult& result) {
+                                      SessionEnd session_end, CheckResult& result) {
   const auto report = [&](ViolationKind kind, InputSequence sequence, std::string_view text) {
     result.add_violation(
         kind, fmt::format("player \"{}\": input {} {}", client.player_id, sequence, text));
   };
   const InputSequence first_sequence = session.seat.first_input_sequence;
+  const bool was_told_match_ended = client.expects_events_through_tick == ClientHistory::kAllTicks;
   std::vector<Tick> ticks(client.inputs.size());
   InputClassifier classifier;
   for (std::size_t index = 0; index < client.inputs.size(); ++index) {
     const InputRecord& input = client.inputs[index];
-    const bool is_acknowledged = input.sequence <= client.acknowledged_sequence;
+    const bool is_replicated = input.sequence <= client.replicated_sequence;
+    const bool is_acknowledged = input.sequence <= client.get_acknowledged_sequence();
     if (input.sequence != first_sequence + index) {
       report(ViolationKind::kInputReordered, input.sequence,
              fmt::format("was submitted where the session expects {}", first_sequence + index));
-    } else if (!is_acknowledged && client.expects_all_inputs) {
-      report(ViolationKind::kInputLost, input.sequence, "was never acknowledged");
+    } else if (!is_replicated && client.expects_all_inputs) {
+      report(ViolationKind::kInputLost, input.sequence, "was never replicated");
+    } else if (is_replicated && !is_acknowledged && was_told_match_ended) {
+      report(ViolationKind::kInputLost, input.sequence,
+             "was not acknowledged before the end of the match");
     } else if (index < session.inputs.size() && session.inputs[index].tick != 0) {
       ++result.checked.inputs;
       ticks[index] = session.inputs[index].tick;
@@ -87,10 +92,13 @@ std::vector<Tick> check_client_inputs(const ClientHistory& client, const Replaye
         classifier.add_mismatch(input.sequence, input.content_hash,
                                 session.inputs[index].content_hash);
       }
-    } else if (index < session.inputs.size() || !is_session_complete) {
+    } else if (index < session.inputs.size() || session_end == SessionEnd::kInGap ||
+               (session_end == SessionEnd::kAborted && !is_acknowledged)) {
       ++result.unchecked.inputs;
     } else if (is_acknowledged) {
       report(ViolationKind::kInputLost, input.sequence, "was acknowledged, but never applied");
+    } else if (is_replicated) {
+      report(ViolationKind::kInputLost, input.sequence, "was replicated, but never applied");
     }
   }
   classifier.report_mismatches(client, result);
@@ -98,9 +106,11 @@ std::vector<Tick> check_client_inputs(const ClientHistory& client, const Replaye
     report(ViolationKind::kInputDuplicated, first_sequence + index,
            "was applied, but never submitted");
   }
-  if (client.acknowledged_sequence >= first_sequence + client.inputs.size()) {
-    report(ViolationKind::kInputDuplicated, client.acknowledged_sequence,
-           "was acknowledged, but never submitted");
+  if (const InputSequence sequence =
+          std::max(client.replicated_sequence, client.get_acknowledged_sequence());
+      sequence >= first_sequence + client.inputs.size()) {
+    report(ViolationKind::kInputDuplicated, sequence,
+           "was replicated or acknowledged, but never submitted");
   }
   return ticks;
 }

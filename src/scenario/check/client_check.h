@@ -6,10 +6,16 @@
 
 namespace tickwire {
 
-// Returns the tick that applied each input of `client`, or 0. `is_session_complete` says that the
-// journals hold every frame after the session's last replayed one.
+// What follows the last replayed frame of a session.
+enum class SessionEnd : std::uint8_t {
+  kComplete,  // No frame of the session.
+  kAborted,   // Frames that an abort may have lost. None of them has an acknowledged input.
+  kInGap,     // A gap in the journals.
+};
+
+// Returns the tick that applied each input of `client`, or 0.
 std::vector<Tick> check_client_inputs(const ClientHistory& client, const ReplayedSession& session,
-                                      bool is_session_complete, CheckResult& result);
+                                      SessionEnd session_end, CheckResult& result);
 
 // Without a `session`, the audience is unknown, and only content and order are checked. The client
 // must have every event of its audience up to `required_sequence`. Before the first of `events`,

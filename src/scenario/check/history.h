@@ -10,7 +10,7 @@
 
 namespace tickwire {
 
-inline constexpr std::uint8_t kHistoryFormatVersion = 1;
+inline constexpr std::uint8_t kHistoryFormatVersion = 2;
 
 struct InputRecord {
   InputSequence sequence = 0;
@@ -18,6 +18,14 @@ struct InputRecord {
   TimePoint submit_time;
   TICKWIRE_FIELDS(sequence, content_hash, submit_time)
   bool operator==(const InputRecord&) const = default;
+};
+
+// One call of ClientListener::handle_input_acknowledgement.
+struct AcknowledgementRecord {
+  InputSequence sequence = 0;
+  TimePoint delivery_time;
+  TICKWIRE_FIELDS(sequence, delivery_time)
+  bool operator==(const AcknowledgementRecord&) const = default;
 };
 
 struct EventRecord {
@@ -43,9 +51,10 @@ struct ClientHistory {
   std::vector<InputRecord> inputs;  // Inputs and commands that the client accepted, in order.
   std::vector<EventRecord> events;  // In the order of delivery.
   std::vector<ViewRecord> views;    // In the order of application.
-  InputSequence acknowledged_sequence = 0;  // The highest that the server has replicated.
+  InputSequence replicated_sequence = 0;
+  std::vector<AcknowledgementRecord> acknowledgements;  // In the order of delivery.
   // Set these at the end of the run, if the client stayed connected through the drain.
-  // Every input of the client must then be acknowledged and applied.
+  // Every input of the client must then be replicated and applied.
   bool expects_all_inputs = false;
   // The client must have every event of its audience up to this tick, or to the end of the match if
   // that is earlier. Use the saved tick at the start of the drain, or kAllTicks for an ended match.
@@ -54,6 +63,10 @@ struct ClientHistory {
 
   static constexpr Tick kAllTicks = ~Tick{0};
 
+  // Returns 0 if no input is acknowledged.
+  [[nodiscard]] InputSequence get_acknowledged_sequence() const {
+    return acknowledgements.empty() ? 0 : acknowledgements.back().sequence;
+  }
   void record_input(const Schema& schema, InputSequence sequence, const Input& input,
                     TimePoint now);
   void record_command(InputSequence sequence, ByteSpan command, TimePoint now);
@@ -62,8 +75,8 @@ struct ClientHistory {
   // only a sample of matches passes false for the others.
   void record_view(const World& view, PlayerIndex viewer, bool is_hashed = true);
 
-  TICKWIRE_FIELDS(player_id, inputs, events, views, acknowledged_sequence, expects_all_inputs,
-                  expects_events_through_tick)
+  TICKWIRE_FIELDS(player_id, inputs, events, views, replicated_sequence, acknowledgements,
+                  expects_all_inputs, expects_events_through_tick)
   bool operator==(const ClientHistory&) const = default;
 };
 
@@ -73,6 +86,7 @@ struct MatchHistory {
   // journals must hold every tick that a client saw: end the match or stop the nodes cleanly first.
   bool is_aborted = false;
   std::vector<ClientHistory> clients;
+  Tick last_acknowledged_tick = 0;  // Not stored. `check_run` copies it from MatchCheckResult.
 
   TICKWIRE_FIELDS(match_id, is_aborted, clients)
   bool operator==(const MatchHistory&) const = default;

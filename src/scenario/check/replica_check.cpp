@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "common/time.h"
 #include "replication/replica_host.h"
@@ -18,32 +19,65 @@ std::optional<TickVersion> find_version(const MatchJournal& journal, Tick tick) 
   return piece == nullptr ? std::nullopt : std::optional(piece->log->get_version(tick));
 }
 
-// Returns when `copy` had `event` on disk: the epoch if only the content is known, and
-// kNever if it never had.
-TimePoint find_durable_time(const MatchJournal& journal, const SourcedLog& copy,
-                            const EventView& event) {
+// Returns when `copy` had the record at `location` on disk: the epoch if only the content is known,
+// and kNever if it never had.
+TimePoint find_sync_time(const SourcedLog& copy, const JournalLocation& location) {
+  if (copy.source->simulated_disk == nullptr) {
+    return {};
+  }
+  return copy.source->simulated_disk
+      ->find_sync_time(make_segment_name(location.segment_index),
+                       std::uint64_t{location.offset} + location.size)
+      .value_or(kNever);
+}
+
+// The same for `tick`, which a later initial checkpoint includes.
+TimePoint find_durable_time(const MatchJournal& journal, const SourcedLog& copy, Tick tick) {
   const ReplicaLog& log = *copy.log;
-  // An initial checkpoint and its history have all earlier events.
-  const Tick tick = std::max(event.tick, log.initial_checkpoint.tick);
-  if (event.sequence < log.get_first_event() || tick > log.last_tick ||
+  tick = std::max(tick, log.initial_checkpoint.tick);
+  if (tick > log.last_tick ||
       log.initial_checkpoint.spec != journal.get_newest_log().initial_checkpoint.spec ||
       find_version(journal, tick).value_or(log.get_version(tick)) != log.get_version(tick)) {
     return kNever;
   }
-  if (copy.source->simulated_disk == nullptr) {
-    return {};
+  return find_sync_time(copy, log.get_location(tick));
+}
+
+// The same for `event`. An initial checkpoint and its history have all earlier events.
+TimePoint find_durable_time(const MatchJournal& journal, const SourcedLog& copy,
+                            const EventView& event) {
+  const ReplicaLog& log = *copy.log;
+  if (event.sequence < log.get_first_event()) {
+    return kNever;
   }
-  const auto find_sync_time = [&](const JournalLocation& location) {
-    return copy.source->simulated_disk
-        ->find_sync_time(make_segment_name(location.segment_index),
-                         std::uint64_t{location.offset} + location.size)
-        .value_or(kNever);
-  };
   // No reader uses the history before it is complete.
-  return std::max(find_sync_time(log.get_location(tick)),
+  return std::max(find_durable_time(journal, copy, event.tick),
                   event.sequence >= log.first_checkpoint_event
                       ? TimePoint()
-                      : find_sync_time(log.history.rbegin()->second));
+                      : find_sync_time(copy, log.history.rbegin()->second));
+}
+
+// Returns the number of machines with a log for which `is_in_log` holds, or with an archive file
+// for which `is_in_archive` holds.
+std::size_t count_copies(std::span<const SourcedLog> logs, std::span<const ArchivedEvents> archives,
+                         const auto& is_in_log, const auto& is_in_archive) {
+  std::set<std::string_view> machines;
+  for (const SourcedLog& copy : logs) {
+    if (is_in_log(copy)) {
+      machines.insert(copy.source->machine);
+    }
+  }
+  for (const ArchivedEvents& archive : archives) {
+    if (is_in_archive(archive)) {
+      machines.insert(archive.machine);
+    }
+  }
+  return machines.size();
+}
+
+std::size_t get_required_copy_count(const MatchJournal& journal, std::size_t missing_disk_count) {
+  const bool has_standby = journal.get_newest_log().initial_checkpoint.spec.standby_count > 0;
+  return has_standby && missing_disk_count == 0 ? 2 : 1;
 }
 
 // Returns the time of the first delivery by sequence, or kNever.
@@ -53,6 +87,24 @@ std::vector<TimePoint> find_first_deliveries(const MatchHistory& history, const 
     for (const EventRecord& event : client.events) {
       if (event.sequence < times.size()) {
         times[event.sequence] = std::min(times[event.sequence], event.delivery_time);
+      }
+    }
+  }
+  return times;
+}
+
+// Returns the time of the first acknowledgement by the tick that applied its input.
+std::map<Tick, TimePoint> find_first_acknowledgements(
+    const MatchHistory& history, std::span<const std::vector<Tick>> input_ticks) {
+  std::map<Tick, TimePoint> times;
+  for (std::size_t client_index = 0; client_index < history.clients.size(); ++client_index) {
+    const ClientHistory& client = history.clients[client_index];
+    for (const AcknowledgementRecord& record : client.acknowledgements) {
+      const std::size_t index =
+          client.inputs.empty() ? 0 : record.sequence - client.inputs.front().sequence;
+      if (index < client.inputs.size() && input_ticks[client_index][index] != 0) {
+        TimePoint& time = times.try_emplace(input_ticks[client_index][index], kNever).first->second;
+        time = std::min(time, record.delivery_time);
       }
     }
   }
@@ -102,36 +154,51 @@ void check_event_copies(const MatchHistory& history, const MatchJournal& journal
                         const EventLog& events, std::span<const SourcedLog> logs,
                         std::span<const ArchivedEvents> archives, std::size_t missing_disk_count,
                         CheckResult& result) {
-  const bool has_standby = journal.get_newest_log().initial_checkpoint.spec.standby_count > 0;
-  const std::size_t required_count = has_standby && missing_disk_count == 0 ? 2 : 1;
+  const std::size_t required_count = get_required_copy_count(journal, missing_disk_count);
   const std::vector<TimePoint> delivery_times = find_first_deliveries(history, events);
-  std::vector<std::string_view> machines;
   for (EventSequence sequence = events.get_first_sequence(); sequence < delivery_times.size();
        ++sequence) {
     if (delivery_times[sequence] == kNever) {
       continue;
     }
     const EventView event = events.get_event(sequence);
-    machines.clear();
-    for (const SourcedLog& copy : logs) {
-      if (find_durable_time(journal, copy, event) <= delivery_times[sequence] &&
-          std::ranges::count(machines, copy.source->machine) == 0) {
-        machines.push_back(copy.source->machine);
-      }
-    }
-    for (const auto& [machine, hashes] : archives) {
-      if (const auto entry = hashes.find(sequence);
-          entry != hashes.end() &&
-          entry->second == hash_event(event.tick, event.type, event.payload) &&
-          std::ranges::count(machines, machine) == 0) {
-        machines.push_back(machine);
-      }
-    }
-    if (machines.size() < required_count) {
+    const std::size_t copy_count = count_copies(
+        logs, archives,
+        [&](const SourcedLog& copy) {
+          return find_durable_time(journal, copy, event) <= delivery_times[sequence];
+        },
+        [&](const ArchivedEvents& archive) {
+          const auto entry = archive.content_hashes.find(sequence);
+          return entry != archive.content_hashes.end() &&
+                 entry->second == hash_event(event.tick, event.type, event.payload);
+        });
+    if (copy_count < required_count) {
       result.add_violation(
           ViolationKind::kEventUndone,
           fmt::format("event {} of tick {} was delivered while it was on {} of {} required disks",
-                      sequence, event.tick, machines.size(), required_count));
+                      sequence, event.tick, copy_count, required_count));
+    }
+  }
+}
+
+void check_input_copies(const MatchHistory& history, const MatchJournal& journal,
+                        std::span<const SourcedLog> logs, std::span<const ArchivedEvents> archives,
+                        std::size_t missing_disk_count, MatchCheckResult& output) {
+  const std::size_t required_count = get_required_copy_count(journal, missing_disk_count);
+  for (const auto& [tick, time] : find_first_acknowledgements(history, output.input_ticks)) {
+    output.last_acknowledged_tick = tick;
+    const std::size_t copy_count = count_copies(
+        logs, archives,
+        [&, tick = tick, time = time](const SourcedLog& copy) {
+          return find_durable_time(journal, copy, tick) <= time;
+        },
+        [tick = tick](const ArchivedEvents& archive) { return archive.last_tick >= tick; });
+    if (copy_count < required_count) {
+      output.result.add_violation(
+          ViolationKind::kInputLost,
+          fmt::format(
+              "an input of tick {} was acknowledged while it was on {} of {} required disks", tick,
+              copy_count, required_count));
     }
   }
 }

@@ -17,6 +17,7 @@ struct SourcedLog {
 // written one.
 struct ArchivedEvents {
   std::string_view machine;
+  Tick last_tick = 0;  // Of that log.
   std::map<EventSequence, std::uint64_t> content_hashes{};
 };
 
@@ -30,6 +31,12 @@ void check_event_copies(const MatchHistory& history, const MatchJournal& journal
                         const EventLog& events, std::span<const SourcedLog> logs,
                         std::span<const ArchivedEvents> archives, std::size_t missing_disk_count,
                         CheckResult& result);
+
+// The same for the tick that applied each acknowledged input. Reads `output.input_ticks`, and sets
+// `output.last_acknowledged_tick`.
+void check_input_copies(const MatchHistory& history, const MatchJournal& journal,
+                        std::span<const SourcedLog> logs, std::span<const ArchivedEvents> archives,
+                        std::size_t missing_disk_count, MatchCheckResult& output);
 
 // Fails if a replica was discarded because it could not reproduce a frame.
 void check_divergence(std::span<const SourcedLog> logs, CheckResult& result);

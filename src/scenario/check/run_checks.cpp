@@ -51,6 +51,11 @@ bool was_match_disabled(const RunState& state, const TrackedMatch& match,
            had_fault_of_required_standby(state, match, extended)));
 }
 
+// An input can wait for the running fsync and for its own, which then take nearly 2 s together.
+bool delays_acknowledgements(const Fault& fault, const Scenario& /*scenario*/) {
+  return fault.action == FaultAction::kSlowDisk && fault.delay_ms >= 900;
+}
+
 // Token expiry compares the wall clocks of two nodes.
 bool was_token_refused_for_clock_jump(const RunState& state, const Incident& incident) {
   const bool is_expiry_error =
@@ -171,6 +176,9 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
              (match.end_request_time != kNever && had_no_quorum(state, match, interval));
     case Incident::Kind::kUndecodable:
       return false;
+    case Incident::Kind::kAcknowledgementMissed:
+      return !state.options.has_simulated_disks ||
+             exceeds_tolerance(state, match, interval, delays_acknowledgements);
     case Incident::Kind::kUnresolved:
       return state.options.allows_aborts ||
              had_no_quorum(state, match, extend_start(interval, kRecoveryTime)) ||
@@ -189,7 +197,8 @@ std::string_view describe_check(Incident::Kind kind) {
        "standbys diverged, so the game is not deterministic or its save and load omit state",
        "answers had the phase unresolved, though no faults took all replicas or a majority of the "
        "voters",
-       "times a client could not decode a snapshot"});
+       "times a client could not decode a snapshot",
+       "times a replicated input was not acknowledged within 2 s"});
   return kDescriptions.at(static_cast<std::size_t>(kind));
 }
 

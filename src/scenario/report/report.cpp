@@ -253,6 +253,7 @@ CheckResult check_run(const Scenario& scenario, const Checker& checker, RunRecor
   std::size_t index = 0;
   for (auto& [match_id, match] : record.players.matches) {
     match.history = std::move(histories[index]);
+    match.history.last_acknowledged_tick = results[index].last_acknowledged_tick;
     record_input_lag(match, results[index++], scenario.match.tick_rate, record.players.by_link);
   }
   return checker.summarize(results);

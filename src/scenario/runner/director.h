@@ -26,8 +26,9 @@ struct DirectorOptions {
   std::string preferred_node{};  // For the primary of each match.
   // The nodes have clocks of their own and report no events.
   bool is_cluster_external = false;
-  bool allows_aborts = false;  // For external faults that may take two replicas at once.
-  Duration path_delay{};       // Half the round trip of the real network.
+  bool allows_aborts = false;        // For external faults that may take two replicas at once.
+  bool has_simulated_disks = false;  // The scenario then determines the duration of each fsync.
+  Duration path_delay{};             // Half the round trip of the real network.
   // By node name, measured just before the start.
   std::map<std::string, ClockOffset> clock_offsets{};
 };

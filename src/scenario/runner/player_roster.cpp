@@ -102,9 +102,11 @@ void PlayerRoster::handle_notice(const PlayerNotice& notice) {
     }
     return;
   }
-  if (notice.kind == kUndecodable) {
-    state_.incidents.push_back(
-        {Incident::Kind::kUndecodable, client.match, notice.interval, player_id});
+  if (notice.kind == kUndecodable || notice.kind == kAcknowledgementMissed) {
+    state_.incidents.push_back({notice.kind == kUndecodable
+                                    ? Incident::Kind::kUndecodable
+                                    : Incident::Kind::kAcknowledgementMissed,
+                                client.match, notice.interval, player_id});
     return;
   }
   if (notice.kind == kMinimumRate) {

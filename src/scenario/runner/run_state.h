@@ -114,6 +114,7 @@ struct Incident {
     kStandbyDiverged,
     kUnresolved,
     kUndecodable,
+    kAcknowledgementMissed,
   };
 
   Kind kind = Kind::kOverloadRefusal;

@@ -93,6 +93,11 @@ class ReadCheck {
       return fmt::format("ends at tick {}, and differs from the saved end at tick {}",
                          result.last_tick, saved_end_->position.tick);
     }
+    if (result.phase != MatchPhase::kUnresolved && claims_all_events(result) &&
+        result.saved_tick < players_.last_acknowledged_tick) {
+      return fmt::format("has saved_tick {}, before the acknowledged input of tick {}",
+                         result.saved_tick, players_.last_acknowledged_tick);
+    }
     const auto witness = std::ranges::find(players_.clients, ClientHistory::kAllTicks,
                                            &ClientHistory::expects_events_through_tick);
     if (result.phase == MatchPhase::kAborted && witness != players_.clients.end() &&

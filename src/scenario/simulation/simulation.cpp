@@ -67,7 +67,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
         director_timer_(cluster_.get_queue(), [this] { run_director(); }),
         player_timer_(cluster_.get_queue(), [this] { run_players(); }),
         players_(scenario, application, *this, start_time_),
-        director_(scenario, *this, start_time_) {
+        director_(scenario, *this, start_time_, {.has_simulated_disks = true}) {
     cluster_.set_observer(
         {.handle_event = [this](int node, const NodeEvent& event) { forward_event(node, event); },
          .handle_restart = [this](int node) { director_.handle_node_restart(node, get_time()); },
@@ -107,11 +107,16 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     if (options.handle_disks) {
       options.handle_disks(sources);
     }
-    const Checker checker(game_.get_replay_definition(), std::move(sources),
+    const Checker checker(game_.get_replay_definition(), sources,
                           {.allows_data_loss = losses_.has_lost_two_disks,
                            .allows_divergence = is_misdeclared(),
                            .thread_count = options.checker_thread_count});
     result.check_result = check_run(scenario_, checker, result.record);
+    if (deletion_check_) {
+      std::ranges::move(
+          check_backend_reads(backend_.get_histories(), result.record.players, sources, losses_),
+          std::back_inserter(result.record.director.failures));
+    }
     result.check_result.merge({.failures = game_.get_failures()});
     for (const std::string& violation : cluster_.get_monitor().get_violations()) {
       result.check_result.add_violation(ViolationKind::kHistoryForked, violation);
@@ -171,7 +176,8 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     }
   }
 
-  // Undoes the faults, and checks what the backend gets then and got before.
+  // Undoes the faults, checks the results that the backend then gets, and lets it read each once
+  // more.
   std::vector<std::string> check_backend(SimulationResult& result) {
     stop_scenario();
     const PlayerRecord& players = result.record.players;
@@ -188,9 +194,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
         losses_.ids_with_lost_end.insert(match_id);
       }
     }
-    std::ranges::move(
-        check_backend_reads(backend_.get_histories(), players, cluster_.shut_down(), losses_),
-        std::back_inserter(failures));
+    cluster_.shut_down();
     std::ranges::move(deletion_check_->list_failures(players), std::back_inserter(failures));
     return failures;
   }
