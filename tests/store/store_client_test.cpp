@@ -184,7 +184,7 @@ TEST(MemoryStoreTest, RestoresBackupsAndRefusesWritesWhileFull) {
 }
 
 // A change of these bytes requires a new kStoreSchemaVersion.
-TEST(StoreFormatTest, SerializedValuesAreThoseOfSchemaVersion1) {
+TEST(StoreFormatTest, SerializedValuesAreThoseOfSchemaVersion2) {
   const auto format_bytes = [](const Bytes& bytes) {
     return fmt::format("{:02x}", fmt::join(bytes, ""));
   };
