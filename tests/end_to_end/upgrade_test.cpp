@@ -125,7 +125,7 @@ class StoreSchema2Test : public UpgradeTest {
 
   void load_fixture(const std::string& kind) {
     fixture = copy_release_fixture(kind + "-746c1906", get_path());
-    match_ids = Json::parse(*read_file(fixture / "ids.json"));
+    Json::parse(*read_file(fixture / "ids.json")).get_to(match_ids);
   }
 
   void expect_stored_matches() {
@@ -160,7 +160,7 @@ class StoreSchema2Test : public UpgradeTest {
   }
 
   fs::path fixture;
-  Json match_ids;
+  std::map<std::string, std::string> match_ids;
 };
 
 TEST_F(StoreSchema2Test, ClusterServesItsStoreAndItsDataDirectories) {
