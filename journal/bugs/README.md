@@ -368,6 +368,8 @@
 - [A nearly full worker refused the standby that a takeover waited for](stalled-match-refused-a-standby.md)
 - [A power loss of the cluster lost acknowledged inputs](acknowledged-input-lost-in-power-loss.md)
 - [A restore offered an acknowledged result again if its holders had restarted](acknowledgement-lost-in-restart.md)
+- [A restore offered a paid result again, without any event](empty-result-after-restore.md)
+- [A restore lost the acknowledgement of an incomplete result](incomplete-acknowledgement-lost-in-restore.md)
 - [After a power loss, a drain failed until the backend had acknowledged](drain-after-power-loss.md)
 - [A drain took a running match's older events with it](drain-takes-older-events.md)
 - [An abort during a failover returned tick 0, and its result never became complete](abort-during-failover.md)

@@ -14,7 +14,7 @@ It reads the file at its start, and deletes it with the result's other files.
 **What remains.** Compare a run with the acknowledgement to one without it. After the restore they differ only on the nodes that were told. While those
 are down or silent, all others must act the same in both runs, and in the second they must offer the result. Telling more nodes only changes which must be down.
 
-The acknowledgement of a result with `may_lack_events` is not restored either. That is avoidable, but was not built: it covers only the
-content that was read, so a holder would have to keep that content's hash, and the store would have to compare it after each upload.
+Later fixes [withhold the result until its holders have reported](empty-result-after-restore.md), and
+[cover a result with `may_lack_events`](incomplete-acknowledgement-lost-in-restore.md).
 
 **Tests.** `AcknowledgementSurvivesARestoreAndAPowerLossRightAfterItsResponse`, `HolderThatMissedTheAcknowledgementKeepsItAfterItsNextReport`.

@@ -96,7 +96,8 @@ MatchLookup LockedMatch::get_lookup() const {
           is_recovering(),
           cluster_.prune_watermark,
           row_.match.is_acknowledged && row_.is_complete && !uploads_.empty(),
-          row_.is_complete};
+          row_.is_complete,
+          get_acknowledged_hash()};
 }
 
 std::vector<StoredEvent> LockedMatch::read_events(const StoreReadEvents& request) {
@@ -171,7 +172,8 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
   }
   if (row_.has_final_record()) {
     match.is_unresolved = false;
-    if (report.is_unused) {
+    // A backend that has read an incomplete version since a restore must get the whole result last.
+    if (report.is_unused && !was_read_while_incomplete()) {
       row_.is_complete = true;
       set_acknowledged(true);
     }
@@ -196,6 +198,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
     if (!was_final && match.record.phase == MatchPhase::kEnded && !after.result.is_over) {
       set_acknowledged(false);
     }
+    is_changed |= restore_acknowledgement(report, after);
     row_.is_complete = row_.has_final_record() && !after.result.may_lack_events;
     is_changed |= row_.is_complete || start_tracking_reads(after.result);
   }
@@ -217,6 +220,7 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
   }
   MatchReceipt receipt = make_receipt(report, row_);
   receipt.is_new_row = is_new;
+  receipt.acknowledged_hash = get_acknowledged_hash();
   if (!row_.is_complete) {
     receipt.next_events = std::move(next_events);
   }
@@ -225,6 +229,26 @@ MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence 
 
 bool LockedMatch::was_read_while_incomplete() const {
   return row_.match.read_state != 0 && !id_->unread_results.contains(row_.match.record.incarnation);
+}
+
+std::optional<ResultHash> LockedMatch::get_acknowledged_hash() const {
+  if (!row_.match.is_acknowledged || row_.is_complete || !row_.has_final_record()) {
+    return std::nullopt;
+  }
+  return merge_uploads(uploads_, row_.match.record).compute_hash(row_.match.record.incarnation);
+}
+
+bool LockedMatch::restore_acknowledgement(const MatchReport& report, const MergedCopies& merged) {
+  const StoredMatch& match = row_.match;
+  // With an unread part, the backend has read another version last.
+  if (report.acknowledged_hashes.empty() || match.is_acknowledged ||
+      (match.read_state & kUnreadParts) != 0 ||
+      std::ranges::count(report.acknowledged_hashes,
+                         merged.compute_hash(match.record.incarnation)) == 0) {
+    return false;
+  }
+  set_acknowledged(true);
+  return true;
 }
 
 bool LockedMatch::start_tracking_reads(const StoredResult& result) {

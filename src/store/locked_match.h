@@ -43,6 +43,9 @@ class LockedMatch {
   std::optional<EventSequence> continue_upload(const ResultCopy& copy, EventSequence first_event,
                                                std::span<const UploadPage> pages);
   [[nodiscard]] bool was_read_while_incomplete() const;
+  [[nodiscard]] std::optional<ResultHash> get_acknowledged_hash() const;
+  // Repeats an acknowledgement of `merged` that `report` knows of. Returns true if it did.
+  bool restore_acknowledgement(const MatchReport& report, const MergedCopies& merged);
   // Returns true if the row has changed.
   bool start_tracking_reads(const StoredResult& result);
   void set_acknowledged(bool is_acknowledged);

@@ -175,9 +175,11 @@ class RequestHandler {
   }
 
   Response operator()(const StoreGetMatch& request) {
+    const ReconciliationCheck check(transaction_, cluster_, request.heartbeat);
     MatchLookup lookup =
         LockedMatch(transaction_, cluster_, request.match_id, request.incarnation).get_lookup();
     StoredMatch* const match = lookup.match ? &*lookup.match : nullptr;
+    lookup.awaits_reconciliation = match != nullptr && check.awaits_reconciliation(*match);
     const bool may_be_outdated =
         match == nullptr || match->is_unresolved ||
         (match->record.is_final() && match->record.end_time + kMinPruneAge < cluster_.now);
@@ -211,8 +213,19 @@ class RequestHandler {
   }
 
   Response operator()(const StoreReadCompletions& request) {
-    return {is_full_ ? read_completions_of_full_store(transaction_, cluster_, request)
-                     : read_completions(transaction_, cluster_, request)};
+    const ReconciliationCheck check(transaction_, cluster_, request.heartbeat);
+    StoredCompletions page = is_full_
+                                 ? read_completions_of_full_store(transaction_, cluster_, request)
+                                 : read_completions(transaction_, cluster_, request);
+    for (const StoredCompletion& entry : page.entries) {
+      if (check.awaits_reconciliation(entry.match)) {
+        return make_error(StatusCode::kUnavailable,
+                          R"(the store is in recovery mode, and the nodes of match "{}" have not )"
+                          "reconciled",
+                          entry.match.match_id);
+      }
+    }
+    return {std::move(page)};
   }
 
   Response operator()(const StoreGetFeedHead& request) {

@@ -144,6 +144,8 @@ struct MatchReport {
   bool has_fresh_quorum = true;
   // The store has confirmed a row before. If that is missing, automatic recovery mode starts.
   bool had_row = false;
+  // The versions of an incomplete result that the backend has acknowledged.
+  std::vector<ResultHash> acknowledged_hashes{};
 };
 
 struct MatchReceipt {
@@ -163,6 +165,9 @@ struct MatchReceipt {
   // The stored record and its revision, if it supersedes that of the report.
   std::optional<MatchConfig> later_record{};
   std::uint64_t later_revision = 0;
+  // Of an acknowledged, incomplete result with a final record. A report without copies may get
+  // none.
+  std::optional<ResultHash> acknowledged_hash{};
 };
 
 // Creates missing rows, and returns one receipt for each report. It stores a copy that needs no
@@ -205,6 +210,8 @@ struct MatchLookup {
   WallTime prune_watermark;         // Acknowledged matches that are older may have no row.
   bool has_obsolete_pages = false;  // See StoreDeletePages.
   bool is_complete = false;         // See MatchReceipt.
+  std::optional<ResultHash> acknowledged_hash{};  // See MatchReceipt.
+  bool awaits_reconciliation = false;             // From StoreGetMatch. See ReconciliationCheck.
 };
 
 // Here and below, the default `incarnation` is the one that owns the id.
@@ -309,12 +316,13 @@ struct StoredCompletions {
 };
 
 // Appends the complete results and those that have waited for kUploadGracePeriod, and then reads
-// the entries after `cursor`.
+// the entries after `cursor`. Returns kUnavailable while one of those awaits a reconciliation.
 struct StoreReadCompletions {
   using Response = StoredCompletions;
   FeedCursor cursor{};
   bool includes_acknowledged = false;
   std::size_t limit = 100;
+  ConfirmedHeartbeat heartbeat{};  // See ReconciliationCheck.
 };
 
 struct FeedHead {

@@ -5,30 +5,35 @@
 namespace tickwire {
 namespace {
 
-struct HeartbeatCheck {
-  bool is_recovering = false;
-  bool is_lost = false;
-};
-
-// One statement reads both rows, because a heartbeat changes both.
-HeartbeatCheck check_heartbeat(SqlTransaction& transaction, const ClusterRow& cluster,
-                               const ConfirmedHeartbeat& heartbeat) {
+// The next flush completes `check`. One statement reads both rows, because a heartbeat changes
+// both.
+void enqueue_heartbeat_check(SqlTransaction& transaction, const ClusterRow& cluster,
+                             const ConfirmedHeartbeat& heartbeat, HeartbeatCheck& check) {
   if (heartbeat.time == WallTime() || heartbeat.time <= cluster.now - kNodeRetention) {
-    return {cluster.is_recovering};
+    check = {cluster.is_recovering};
+    return;
   }
-  const auto rows = transaction.execute<bool, WallTime, WallTime, WallTime, std::uint64_t, bool>(
+  transaction.enqueue_query<bool, WallTime, WallTime, WallTime, std::uint64_t, bool>(
       R"(SELECT is_recovering, recovery_time, coalesce(heartbeat_time, 0),
                 coalesce(reconciliation_time, 0), coalesce(run_id, 0), coalesce(is_deregistered, 0)
          FROM tickwire_cluster LEFT JOIN tickwire_nodes ON node = $1)",
-      heartbeat.node);
-  if (rows.empty()) {
-    return {};  // The transaction has failed.
-  }
-  const auto& [is_recovering, recovery_time, heartbeat_time, reconciliation_time, run_id,
-               is_deregistered] = rows.front();
-  const bool ignores_heartbeats = is_deregistered && run_id == heartbeat.run_id;
-  const bool has_reconciled = heartbeat.time < recovery_time && recovery_time < reconciliation_time;
-  return {is_recovering, heartbeat_time < heartbeat.time && !ignores_heartbeats && !has_reconciled};
+      SqlTransaction::convert_parameters(heartbeat.node),
+      [&](bool is_recovering, WallTime recovery_time, WallTime heartbeat_time,
+          WallTime reconciliation_time, std::uint64_t run_id, bool is_deregistered) {
+        const bool ignores_heartbeats = is_deregistered && run_id == heartbeat.run_id;
+        const bool has_reconciled =
+            heartbeat.time < recovery_time && recovery_time < reconciliation_time;
+        check = {is_recovering,
+                 heartbeat_time < heartbeat.time && !ignores_heartbeats && !has_reconciled};
+      });
+}
+
+HeartbeatCheck check_heartbeat(SqlTransaction& transaction, const ClusterRow& cluster,
+                               const ConfirmedHeartbeat& heartbeat) {
+  HeartbeatCheck check;
+  enqueue_heartbeat_check(transaction, cluster, heartbeat, check);
+  transaction.flush();
+  return check;
 }
 
 // Also updates `cluster`.
@@ -58,6 +63,38 @@ void add_nodes(SqlTransaction& transaction, StoreState& state) {
 }
 
 }  // namespace
+
+ReconciliationCheck::ReconciliationCheck(SqlTransaction& transaction, const ClusterRow& cluster,
+                                         const ConfirmedHeartbeat& heartbeat)
+    : cluster_(cluster) {
+  enqueue_heartbeat_check(transaction, cluster, heartbeat, heartbeat_check_);
+  if (cluster.hides_unresolved_matches()) {
+    transaction.enqueue_query<std::string, WallTime>(
+        "SELECT node, reconciliation_time FROM tickwire_nodes WHERE is_deregistered = 0", {},
+        [this](std::string node, WallTime time) {
+          nodes_.emplace(std::move(node), time > cluster_.recovery_time);
+        });
+  }
+}
+
+bool ReconciliationCheck::awaits_reconciliation(const StoredMatch& match) const {
+  if (match.is_acknowledged) {
+    return false;
+  }
+  if (!cluster_.is_recovering) {
+    return heartbeat_check_.is_recovering || heartbeat_check_.is_lost;
+  }
+  bool has_registered_holder = false;
+  for (const ReplicaEndpoint& replica : list_replicas(match.record)) {
+    if (const auto node = nodes_.find(replica.worker.node); node != nodes_.end()) {
+      if (node->second) {
+        return false;
+      }
+      has_registered_holder = true;
+    }
+  }
+  return has_registered_holder;
+}
 
 bool may_lack_rows(SqlTransaction& transaction, const ClusterRow& cluster,
                    const ConfirmedHeartbeat& heartbeat) {

@@ -70,14 +70,6 @@ void select_sources(std::span<const ResultCopy> copies, const ResultCopy& best,
   skip_to(best.event_count + 1);
 }
 
-std::vector<ReplicaEndpoint> list_replicas(const MatchConfig& record) {
-  std::vector<ReplicaEndpoint> replicas = record.standbys;
-  if (record.primary.id != 0) {
-    replicas.insert(replicas.begin(), record.primary);
-  }
-  return replicas;
-}
-
 void list_absent_nodes(const MatchConfig& record, std::span<const ResultCopy> copies,
                        StoredResult& result) {
   for (const ReplicaEndpoint& replica : list_replicas(record)) {
@@ -180,15 +172,26 @@ bool MergedCopies::has_revision_of(const MergedCopies& later) const {
          (has_content_of(later) && get_version(*this) == get_version(later));
 }
 
-std::uint64_t MergedCopies::make_revision(Incarnation incarnation,
-                                          std::uint64_t previous_revision) const {
-  constexpr int kHashBitCount = 32;  // A revision stays below 2^53, and so is exact in JavaScript.
+ResultHash MergedCopies::compute_hash(Incarnation incarnation) const {
   Bytes content;
   ByteWriter writer(content);
   write_values(writer, incarnation, term, phase, result.is_over, result.result, result.last_tick,
                result.saved_tick, result.event_count, result.missing_events);
-  const auto hash = static_cast<std::uint32_t>(XXH3_64bits(content.data(), content.size()));
-  return ((previous_revision >> kHashBitCount) + 1) << kHashBitCount | hash;
+  return static_cast<ResultHash>(XXH3_64bits(content.data(), content.size()));
+}
+
+std::uint64_t MergedCopies::make_revision(Incarnation incarnation,
+                                          std::uint64_t previous_revision) const {
+  constexpr int kHashBitCount = 32;  // A revision stays below 2^53, and so is exact in JavaScript.
+  return ((previous_revision >> kHashBitCount) + 1) << kHashBitCount | compute_hash(incarnation);
+}
+
+std::vector<ReplicaEndpoint> list_replicas(const MatchConfig& record) {
+  std::vector<ReplicaEndpoint> replicas = record.standbys;
+  if (record.primary.id != 0) {
+    replicas.insert(replicas.begin(), record.primary);
+  }
+  return replicas;
 }
 
 MergedCopies merge_copies(const MatchConfig& record, std::span<const ResultCopy> copies) {

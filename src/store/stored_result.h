@@ -68,6 +68,9 @@ struct EventSource {
   std::size_t copy_index = 0;
 };
 
+// Identifies one version of a match's result, whatever the order of its uploads.
+using ResultHash = std::uint32_t;
+
 struct MergedCopies {
   StoredResult result;
   std::vector<EventSource> sources;      // Ascending and disjoint.
@@ -80,11 +83,15 @@ struct MergedCopies {
   [[nodiscard]] bool has_content_of(const MergedCopies& later) const;
   // True if `later` may keep the result_revision of this result.
   [[nodiscard]] bool has_revision_of(const MergedCopies& later) const;
+  [[nodiscard]] ResultHash compute_hash(Incarnation incarnation) const;
   // Returns the result_revision of this content, which exceeds `previous_revision`. A restore of
   // the store repeats the count of changes, so the low bits are a hash of the content.
   [[nodiscard]] std::uint64_t make_revision(Incarnation incarnation,
                                             std::uint64_t previous_revision) const;
 };
+
+// The replicas that `record` lists, primary first.
+[[nodiscard]] std::vector<ReplicaEndpoint> list_replicas(const MatchConfig& record);
 
 // `record` is the match's newest. The result does not depend on the order of `copies`.
 [[nodiscard]] MergedCopies merge_copies(const MatchConfig& record,

@@ -52,7 +52,7 @@ Outbox::Outbox(ServiceContext& context, VoterRegistry& registry)
         if (entry == entries_.end()) {
           respond(false);
         } else {
-          record_acknowledgement(entry->second, [respond] { respond(true); });
+          record_acknowledgement(entry->second, request.version, [respond] { respond(true); });
         }
       });
   context_.rpc.serve<ReadOutboxFileRequest>([this](const auto& request, const auto& respond) {
@@ -135,17 +135,18 @@ void Outbox::add_listing(const OutboxListing& listing) {
   for (const OutboxFile& file : listing.files) {
     schedule_report(add_file(file), 0s);
   }
-  for (const Incarnation incarnation : listing.acknowledged_incarnations) {
-    // If a power loss has interrupted the deletion, this file may be the only one left.
+  for (const auto& [incarnation, versions] : listing.acknowledgements) {
+    // If a power loss has interrupted the deletion, these files may be the only ones left.
     if (const auto entry = entries_.find(incarnation); entry == entries_.end()) {
       context_.archive.submit(
-          [=](ArchiveStore& store) {
-            return remove_outbox_files(store.get_files(), incarnation, {});
+          [incarnation = incarnation, versions = versions](ArchiveStore& store) {
+            return remove_outbox_files(store.get_files(), incarnation, {}, versions);
           },
           [](const Status& /*status*/) {});
     } else {
-      entry->second.is_acknowledged = true;
-      entry->second.needs_acknowledgement_file = false;
+      for (const AcknowledgedVersion& version : versions) {
+        entry->second.acknowledgements[version] = true;
+      }
     }
   }
 }

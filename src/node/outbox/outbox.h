@@ -48,7 +48,8 @@ class Outbox {
     std::vector<OutboxFile> files;
     // The listed replicas that have used this data directory. True for those of earlier runs.
     std::map<ReplicaId, bool> replicas;
-    std::optional<OutboxContent> content;  // Absent while `files` must be read.
+    std::map<AcknowledgedVersion, bool> acknowledgements;  // True for those with a file.
+    std::optional<OutboxContent> content;                  // Absent while `files` must be read.
     // Increases with each change that a report in progress does not include.
     std::uint64_t version = 0;
     TimePoint report_time = kNever;
@@ -62,14 +63,13 @@ class Outbox {
     std::size_t skip_count = 0;  // Of its last reports in a row. See MatchReceipt::is_skipped.
     bool needs_content = false;  // The next report must describe the files.
     bool has_outcome_file = false;
-    bool needs_acknowledgement_file = true;  // If `is_acknowledged`.
+    bool is_being_deleted = false;  // A new acknowledgement file would outlive the entry.
     bool is_reported = false;
     // These two are from the last receipt.
     bool has_row = false;
     bool owns_id = true;
-    bool is_acknowledged = false;  // Only that of a complete result counts, which is final.
-    bool is_repeated = false;      // By `repeat_all_reports`, and not confirmed since.
-    bool is_busy = false;          // A step below is in progress, and `schedule_` omits the entry.
+    bool is_repeated = false;  // By `repeat_all_reports`, and not confirmed since.
+    bool is_busy = false;      // A step below is in progress, and `schedule_` omits the entry.
 
     [[nodiscard]] Incarnation get_incarnation() const { return record.config.incarnation; }
     // The files are of an interrupted creation. A report would take the match id.
@@ -131,7 +131,8 @@ class Outbox {
   void mark_newest(const Entry& entry);
 
   // Calls `callback` once the acknowledgement file is durable, or cannot be written.
-  void record_acknowledgement(Entry& entry, std::function<void()> callback);
+  void record_acknowledgement(Entry& entry, AcknowledgedVersion version,
+                              std::function<void()> callback);
   void record_row_state(Entry& entry, const MatchReceipt& receipt);
   [[nodiscard]] std::vector<PublishedRecord> list_unreported_matches(
       Incarnation after_incarnation) const;

@@ -17,18 +17,27 @@ std::string make_outcome_name(Incarnation incarnation) {
   return fmt::format("{}{:016x}.twm", kOutcomePrefix, incarnation);
 }
 
-std::string make_acknowledgement_name(Incarnation incarnation) {
-  return fmt::format("{}{:016x}.twm", kAcknowledgementPrefix, incarnation);
+std::string make_acknowledgement_name(Incarnation incarnation, AcknowledgedVersion version) {
+  return fmt::format("{}{:016x}{}.twm", kAcknowledgementPrefix, incarnation,
+                     version ? fmt::format("-{:08x}", *version) : "");
 }
 
-std::optional<Incarnation> parse_acknowledgement_name(std::string_view name) {
+std::optional<std::pair<Incarnation, AcknowledgedVersion>> parse_acknowledgement_name(
+    const std::string& name) {
   if (!name.starts_with(kAcknowledgementPrefix)) {
     return std::nullopt;
   }
+  const char* const end = name.data() + name.size();
   Incarnation incarnation = 0;
-  std::from_chars(name.data() + kAcknowledgementPrefix.size(), name.data() + name.size(),
-                  incarnation, 16);
-  return name == make_acknowledgement_name(incarnation) ? std::optional(incarnation) : std::nullopt;
+  const char* const separator =
+      std::from_chars(name.data() + kAcknowledgementPrefix.size(), end, incarnation, 16).ptr;
+  AcknowledgedVersion version;
+  if (*separator == '-') {
+    std::from_chars(separator + 1, end, version.emplace(), 16);
+  }
+  return name == make_acknowledgement_name(incarnation, version)
+             ? std::optional(std::pair(incarnation, version))
+             : std::nullopt;
 }
 
 bool is_io_error(const Status& status) {
@@ -204,8 +213,8 @@ Result<OutboxListing> list_outbox(const FileSystem& files) {
   for (const auto& [name, size] : *infos) {
     if (std::optional<OutboxFile> file = parse_outbox_name(name)) {
       listing.files.push_back(*std::move(file));
-    } else if (const std::optional<Incarnation> incarnation = parse_acknowledgement_name(name)) {
-      listing.acknowledged_incarnations.push_back(*incarnation);
+    } else if (const auto acknowledgement = parse_acknowledgement_name(name)) {
+      listing.acknowledgements[acknowledgement->first].push_back(acknowledgement->second);
     } else if (name.starts_with(kOutcomePrefix) && files.read_file(name, 0, size, bytes).is_ok()) {
       const Result<ByteSpan> content = unwrap_content(name, kOutcomeFormatVersion, bytes);
       if (OutcomeFile outcome; content.is_ok() && deserialize(*content, outcome)) {
@@ -222,20 +231,27 @@ Status write_outcome_file(ArchiveStore& store, const OutcomeFile& outcome) {
                             wrap_content(kOutcomeFormatVersion, serialize(outcome)));
 }
 
-Status write_acknowledgement_file(FileSystem& files, Incarnation incarnation) {
-  const Status status = files.create_file(make_acknowledgement_name(incarnation)).get_status();
+Status write_acknowledgement_file(FileSystem& files, Incarnation incarnation,
+                                  AcknowledgedVersion version) {
+  const Status status =
+      files.create_file(make_acknowledgement_name(incarnation, version)).get_status();
   return status.is_ok() || status.get_code() == StatusCode::kAlreadyExists ? files.sync_directory()
                                                                            : status;
 }
 
 // Does not sync the directory: a file that reappears after a power loss is deleted again.
 Status remove_outbox_files(FileSystem& files, Incarnation incarnation,
-                           std::span<const OutboxFile> outbox_files) {
+                           std::span<const OutboxFile> outbox_files,
+                           std::span<const AcknowledgedVersion> versions) {
   for (const OutboxFile& file : outbox_files) {
     TICKWIRE_RETURN_IF_ERROR(remove_if_present(files, file.get_name()));
   }
   TICKWIRE_RETURN_IF_ERROR(remove_if_present(files, make_outcome_name(incarnation)));
-  return remove_if_present(files, make_acknowledgement_name(incarnation));
+  for (const AcknowledgedVersion& version : versions) {
+    TICKWIRE_RETURN_IF_ERROR(
+        remove_if_present(files, make_acknowledgement_name(incarnation, version)));
+  }
+  return {};
 }
 
 }  // namespace tickwire

@@ -1,6 +1,8 @@
 // The outbox's work on the archive thread. All functions block in the file system.
 #pragma once
 
+#include <map>
+
 #include "journal/archive_store.h"
 #include "journal/journal_scan.h"
 #include "node/outbox/outbox_messages.h"
@@ -53,15 +55,18 @@ struct OutcomeFile {
 struct OutboxListing {
   std::vector<OutboxFile> files;
   std::vector<OutcomeFile> outcomes;  // The readable ones, oldest confirmation first.
-  std::vector<Incarnation> acknowledged_incarnations;
+  std::map<Incarnation, std::vector<AcknowledgedVersion>> acknowledgements;
 };
 
 Result<OutboxListing> list_outbox(const FileSystem& files);
 Status write_outcome_file(ArchiveStore& store, const OutcomeFile& outcome);
-// Records durably that the backend has acknowledged the whole result of `incarnation`.
-Status write_acknowledgement_file(FileSystem& files, Incarnation incarnation);
-// Removes `outbox_files`, and then the outcome and acknowledgement files of their `incarnation`.
+// Records durably that the backend has acknowledged `version` of the result of `incarnation`.
+Status write_acknowledgement_file(FileSystem& files, Incarnation incarnation,
+                                  AcknowledgedVersion version);
+// Removes `outbox_files`, the outcome file of their `incarnation`, and then its acknowledgement
+// files for `versions`.
 Status remove_outbox_files(FileSystem& files, Incarnation incarnation,
-                           std::span<const OutboxFile> outbox_files);
+                           std::span<const OutboxFile> outbox_files,
+                           std::span<const AcknowledgedVersion> versions);
 
 }  // namespace tickwire

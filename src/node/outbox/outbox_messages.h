@@ -62,7 +62,11 @@ struct ReadOutboxFileRequest {
   TICKWIRE_FIELDS(file_name, offset)
 };
 
-// To a control plane, once the store has confirmed the acknowledgement of a complete result. The
+// The version of an incomplete result that the backend has acknowledged. No value stands for the
+// complete result.
+using AcknowledgedVersion = std::optional<ResultHash>;
+
+// To a control plane, once the store has confirmed the acknowledgement of a finished match. The
 // response is true if the node retains the match, and so repeats that after a restore of the store.
 // It follows the fsync of the node's acknowledgement file.
 struct RecordAcknowledgementRequest {
@@ -70,7 +74,8 @@ struct RecordAcknowledgementRequest {
   using Response = bool;
 
   Incarnation incarnation = 0;
-  TICKWIRE_FIELDS(incarnation)
+  AcknowledgedVersion version;
+  TICKWIRE_FIELDS(incarnation, version)
 };
 
 inline constexpr std::size_t kMaxUnreportedMatchesPerResponse = 32;

@@ -73,19 +73,22 @@ void Outbox::end_automatic_recovery(const Result<StoreState>& state) {
   }
 }
 
-void Outbox::record_acknowledgement(Entry& entry, std::function<void()> callback) {
-  entry.is_acknowledged = true;
+void Outbox::record_acknowledgement(Entry& entry, AcknowledgedVersion version,
+                                    std::function<void()> callback) {
+  bool& has_file = entry.acknowledgements[version];
   const bool writes_file = (!entry.files.empty() || entry.has_outcome_file) &&
-                           std::exchange(entry.needs_acknowledgement_file, false);
+                           !entry.is_being_deleted && !std::exchange(has_file, true);
   const Incarnation incarnation = entry.get_incarnation();
   // A task that writes nothing still follows an earlier one that does.
   context_.archive.submit(
       [=](ArchiveStore& store) {
-        return writes_file ? write_acknowledgement_file(store.get_files(), incarnation) : Status();
+        return writes_file ? write_acknowledgement_file(store.get_files(), incarnation, version)
+                           : Status();
       },
-      [this, incarnation, callback = std::move(callback)](const Status& status) {
-        if (const auto known = entries_.find(incarnation); known != entries_.end()) {
-          known->second.needs_acknowledgement_file |= !status.is_ok();
+      [this, incarnation, version, callback = std::move(callback)](const Status& status) {
+        if (const auto known = entries_.find(incarnation);
+            known != entries_.end() && !status.is_ok()) {
+          known->second.acknowledgements[version] = false;
         }
         callback();
       });
@@ -93,8 +96,9 @@ void Outbox::record_acknowledgement(Entry& entry, std::function<void()> callback
 
 void Outbox::record_row_state(Entry& entry, const MatchReceipt& receipt) {
   entry.has_row = receipt.has_row;
-  if (receipt.is_acknowledged && receipt.is_complete && entry.needs_acknowledgement_file) {
-    record_acknowledgement(entry, [] {});
+  if (receipt.is_acknowledged && (receipt.is_complete || receipt.acknowledged_hash) &&
+      !entry.acknowledgements[receipt.acknowledged_hash]) {
+    record_acknowledgement(entry, receipt.acknowledged_hash, [] {});
   }
   if (std::exchange(entry.owns_id, receipt.owns_id) != receipt.owns_id) {
     context_.messages.handle_message(IdOwnership{entry.get_incarnation(), receipt.owns_id});

@@ -264,7 +264,13 @@ void Outbox::mark_confirmed(Entry& entry) {
 MatchReport Outbox::make_report(const Entry& entry) const {
   MatchReport report{entry.record.match_id, entry.record.revision, entry.record.config,
                      is_live(entry) ? MatchActivity::kLive : MatchActivity::kUnknown};
-  report.is_unused = entry.is_acknowledged;
+  for (const auto& [version, has_file] : entry.acknowledgements) {
+    if (version) {
+      report.acknowledged_hashes.push_back(*version);
+    } else {
+      report.is_unused = true;
+    }
+  }
   report.has_fresh_quorum = false;
   // A chosen id is registered before its first record.
   report.had_row =

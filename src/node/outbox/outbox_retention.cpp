@@ -72,12 +72,18 @@ void Outbox::retain_files(Entry& entry, bool may_delete) {
 }
 
 void Outbox::delete_files(Entry& entry) {
-  entry.needs_acknowledgement_file = false;  // It would outlive the entry.
+  entry.is_being_deleted = true;
+  std::vector<AcknowledgedVersion> versions;
+  for (auto& [version, has_file] : entry.acknowledgements) {
+    versions.push_back(version);
+    has_file = false;
+  }
   context_.archive.submit(
-      [files = entry.files, incarnation = entry.get_incarnation()](ArchiveStore& store) {
-        return remove_outbox_files(store.get_files(), incarnation, files);
+      [files = entry.files, incarnation = entry.get_incarnation(), versions](ArchiveStore& store) {
+        return remove_outbox_files(store.get_files(), incarnation, files, versions);
       },
       [this, &entry, files = entry.files](const Status& status) {
+        entry.is_being_deleted = false;
         if (!status.is_ok()) {
           report_event(NodeEventKind::kArchiveError, entry.record.match_id, status.get_message());
           finish_step(entry, advance_report_interval(entry));
@@ -91,7 +97,6 @@ void Outbox::delete_files(Entry& entry) {
           entries_.erase(entry.get_incarnation());
         } else {
           entry.deletion_time = kNever;
-          entry.needs_acknowledgement_file = true;
           finish_step(entry, 0s);
         }
       });

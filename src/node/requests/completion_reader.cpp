@@ -34,7 +34,8 @@ void CompletionReader::handle_request(const ReadCompletionsRequest& request,
 void CompletionReader::start_read(const Key& key) {
   if (waiters_.has_waiters(key)) {
     context_.store.submit(
-        StoreReadCompletions{key.cursor, key.includes_acknowledged, key.limit},
+        StoreReadCompletions{key.cursor, key.includes_acknowledged, key.limit,
+                             context_.last_heartbeat},
         std::bind_front(&CompletionReader::handle_page, this, key, ++last_read_number_),
         kRequestTimeout);
   } else {

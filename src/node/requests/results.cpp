@@ -177,8 +177,10 @@ void delete_obsolete_pages(ServiceContext& context, const StoreDeletePages& requ
 
 // A restore of the store can lose the acknowledgement, which only the result's holders can repeat.
 // Calls `callback` once one of them knows of it, or none has answered in time.
-void notify_holders(ServiceContext& context, const MatchConfig& record,
+void notify_holders(ServiceContext& context, const MatchLookup& lookup,
                     const std::function<void()>& callback) {
+  const MatchConfig& record = lookup.match->record;
+  const RecordAcknowledgementRequest request{record.incarnation, lookup.acknowledged_hash};
   std::vector<WorkerEndpoint> holders;
   for (const ReplicaEndpoint& member : get_members(record)) {
     if (const NodeRecord* const node = context.nodes->find_node(member.worker.node)) {
@@ -188,8 +190,7 @@ void notify_holders(ServiceContext& context, const MatchConfig& record,
   scatter_gather<Result<bool>>(
       holders,
       [&](const WorkerEndpoint& holder, const auto& respond) {
-        context.rpc.call(holder, RecordAcknowledgementRequest{record.incarnation},
-                         {kPeerCallTimeout}, respond);
+        context.rpc.call(holder, request, {kPeerCallTimeout}, respond);
       },
       [callback](const auto& /*replies*/) { callback(); },
       [](const Result<bool>& is_retained) { return is_retained.is_ok() && *is_retained; });
@@ -206,8 +207,8 @@ void acknowledge_result(ServiceContext& context, const StoreAcknowledge& request
     if (lookup->has_obsolete_pages) {
       delete_obsolete_pages(context, {request.match_id, lookup->match->record.incarnation});
     }
-    if (lookup->is_complete) {
-      notify_holders(context, lookup->match->record, [respond] { respond({}); });
+    if (lookup->is_complete || lookup->acknowledged_hash) {
+      notify_holders(context, *lookup, [respond] { respond({}); });
     } else {
       respond({});
     }
@@ -265,6 +266,11 @@ void serve_result_request(ServiceContext& context, const ControlRequest& request
       time_since_end < kUploadGracePeriod) {
     operation->schedule_retry("the replicas are still uploading the result to the store",
                               start_attempt);
+  } else if (match.lookup->awaits_reconciliation &&
+             !std::holds_alternative<AcknowledgeResultRequest>(request)) {
+    operation->schedule_retry(
+        "the store is in recovery mode, and the nodes of the match have not reconciled",
+        start_attempt);
   } else if (const auto* const events = std::get_if<ReadEventsRequest>(&request)) {
     read_events(context, *events, row.record.incarnation, operation->is_internal_read(), respond);
   } else if (const auto* const acknowledgement = std::get_if<AcknowledgeResultRequest>(&request)) {
