@@ -34,6 +34,8 @@ The proof needs the partition. Without it, Y could ask every node before each cr
 It could also ask a few nodes that the id's hash selects, and that X has told. That is a second register of ids, which must survive changes of the node list. Neither was built.
 A synchronous standby or a generated id avoids the case.
 
+The store is not equal in both runs if its server has changed in one of them. [It now notices that](bugs/promotion-frees-id.md), and refuses the creation.
+
 ## Older events while both their holders are down
 
 With one standby, the events before time T are on two disks. The standby's machine fails at T, and the primary's fails before it has sent them all to a third.

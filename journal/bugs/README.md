@@ -381,3 +381,4 @@
 - [A large save made the other matches of its workers fail over](large-save-blocks-worker.md)
 - [One suspected player could abort a match](suspect-aborts-match.md)
 - [A slow restore returned the match to its former primary](slow-restore-returns-match.md)
+- [The promotion of an asynchronous standby freed a running match's id (partly open)](promotion-frees-id.md)

@@ -11,6 +11,7 @@
 #include "store/match_pruning.h"
 #include "store/match_search.h"
 #include "store/report_batch.h"
+#include "store/server_change.h"
 #include "store/store_recovery.h"
 
 namespace tickwire {
@@ -124,6 +125,11 @@ class RequestHandler {
       if (match.is_recovering()) {
         return make_error(StatusCode::kUnavailable,
                           R"(the store is in recovery mode, so the id "{}" may be taken)",
+                          request.match_id);
+      }
+      if (cluster_.is_unverified) {
+        return make_error(StatusCode::kUnavailable,
+                          R"(the store's server has just started, so the id "{}" may be taken)",
                           request.match_id);
       }
       match.apply_report(report);
@@ -296,6 +302,11 @@ class RequestHandler {
                     "the store is in recovery mode, and a higher prune watermark could refuse "
                     "results that the nodes have yet to upload; prune after the recovery");
     }
+    if (cluster_.is_unverified) {
+      return Status(StatusCode::kUnavailable,
+                    "the store's server has just started, and may lack results that the nodes "
+                    "have yet to upload; prune in a few seconds");
+    }
     const WallTime watermark = cluster_.now - request.min_age;
     const std::size_t limit = std::clamp<std::size_t>(request.limit, 1, kMaxListedMatches);
     PruneProgress progress = prune_matches(transaction_, watermark, limit);
@@ -324,15 +335,24 @@ class RequestHandler {
   bool is_full_;  // An earlier attempt has failed for lack of space.
 };
 
-Result<StoreResponse> execute_transaction(SqlConnection& connection, StoreIdentity& identity,
-                                          const StoreRequest& request, bool is_full) {
+// Returns nullopt, without any effect, if the server requires `record_server_change`.
+std::optional<Result<StoreResponse>> execute_transaction(SqlConnection& connection,
+                                                         StoreIdentity& identity,
+                                                         const StoreRequest& request,
+                                                         bool is_full) {
   SqlTransaction transaction(connection);
-  const ClusterRow cluster = read_cluster_row(transaction, identity);
+  ServerState server;
+  enqueue_server_query(transaction, server);
+  ClusterRow cluster = read_cluster_row(transaction, identity);
   if (!transaction.get_status().is_ok()) {
     connection.reject_server(transaction.get_status());
     return transaction.get_status();
   }
   identity.store_id = cluster.store_id;
+  if (server.has_changed) {
+    return std::nullopt;
+  }
+  cluster.is_unverified = server.record && server.record->is_unverified(cluster.now);
   Result<StoreResponse> response =
       std::visit(RequestHandler(transaction, cluster, is_full), request);
   // kFailedPrecondition describes a row, so it needs a confirmation too.
@@ -344,16 +364,27 @@ Result<StoreResponse> execute_transaction(SqlConnection& connection, StoreIdenti
   return response;
 }
 
+Result<StoreResponse> execute_on_recorded_server(SqlConnection& connection, StoreIdentity& identity,
+                                                 const StoreRequest& request, bool is_full) {
+  auto response = execute_transaction(connection, identity, request, is_full);
+  if (!response) {
+    TICKWIRE_RETURN_IF_ERROR(record_server_change(connection, identity));
+    response = execute_transaction(connection, identity, request, is_full);
+  }
+  return std::move(response).value_or(
+      Status(StatusCode::kUnavailable, "the store's server has changed during the request"));
+}
+
 }  // namespace
 
 Result<StoreResponse> execute_sql_request(SqlConnection& connection, StoreIdentity& identity,
                                           const StoreRequest& request) {
   Result<StoreResponse> response =
-      execute_transaction(connection, identity, request, /*is_full=*/false);
+      execute_on_recorded_server(connection, identity, request, /*is_full=*/false);
   const auto* const read = std::get_if<StoreReadCompletions>(&request);
   if (!response.is_ok() && connection.is_full() && read != nullptr &&
       !read->includes_acknowledged) {
-    return execute_transaction(connection, identity, request, /*is_full=*/true);
+    return execute_on_recorded_server(connection, identity, request, /*is_full=*/true);
   }
   return response;
 }

@@ -99,7 +99,7 @@ bool ReconciliationCheck::awaits_reconciliation(const StoredMatch& match) const 
 bool may_lack_rows(SqlTransaction& transaction, const ClusterRow& cluster,
                    const ConfirmedHeartbeat& heartbeat) {
   const HeartbeatCheck check = check_heartbeat(transaction, cluster, heartbeat);
-  return cluster.is_recovering || check.is_recovering || check.is_lost;
+  return cluster.is_recovering || cluster.is_unverified || check.is_recovering || check.is_lost;
 }
 
 bool has_lost_heartbeat(SqlTransaction& transaction, const ClusterRow& cluster,

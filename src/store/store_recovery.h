@@ -35,7 +35,7 @@ class ReconciliationCheck {
   std::map<std::string, bool> nodes_;  // True for those that have reconciled.
 };
 
-// True in recovery mode, and if the store has lost `heartbeat`.
+// True in recovery mode, with `cluster.is_unverified`, and if the store has lost `heartbeat`.
 bool may_lack_rows(SqlTransaction& transaction, const ClusterRow& cluster,
                    const ConfirmedHeartbeat& heartbeat);
 // True if the store lacks `heartbeat`, and its node has not reconciled in a recovery since.

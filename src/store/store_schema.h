@@ -25,6 +25,8 @@ struct ClusterRow {
   WallTime prune_watermark;
   StoreId store_id = 0;
   bool is_recovery_automatic = false;
+  // The server has just started, and the nodes may not have checked it for lost commits yet.
+  bool is_unverified = false;
 
   // True while an outcome may be among the rows that the nodes have yet to restore. The automatic
   // mode lasts longer only for nodes that are down, whose matches do count as unresolved.

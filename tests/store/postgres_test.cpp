@@ -28,7 +28,7 @@ class PostgresTest : public StoreTest {
     server_options.directory = get_path();
     postgres = *LocalPostgres::start(server_options);
     options = {.url = postgres->get_url(),
-               .requires_synchronous_standby = server_options.member_count > 1};
+               .requires_synchronous_standby = server_options.member_count > 2};
     ASSERT_EQ(initialize_store(options).get_message(), "");
     client = std::make_unique<StoreClient>(options);
   }
@@ -131,6 +131,87 @@ TEST_F(PostgresTest, DeletionOfAMatchStartsRecoveryModeAgain) {
     EXPECT_TRUE(call(StoreSetRecoveryMode{false, state.recovery_time}).is_recovering);
     call(StoreSetRecoveryMode{false});
   }
+}
+
+class ServerChangeTest : public PostgresTest {
+ protected:
+  // Promotes a standby that lacks only the registration of "m", and connects to it.
+  void lose_registration_in_promotion() {
+    start_store({.member_count = 2,
+                 .promotes_automatically = false,
+                 .settings = {"synchronous_standby_names = ''"}});
+    call(StoreHeartbeat{"a", 1, {}});
+    ASSERT_TRUE(wait_until([&] {
+      const auto count = postgres->query_member(1, "SELECT count(*) FROM tickwire_nodes");
+      return count.is_ok() && *count == "1";
+    }));
+    postgres->signal_member(1, SIGKILL);
+    call(StoreRegisterMatch{"m", 1, running});
+    postgres->signal_member(0, SIGKILL);
+    ASSERT_TRUE(postgres->restart_member(1).is_ok());
+    ASSERT_EQ(postgres->promote_standby().get_message(), "");
+    ASSERT_EQ(*postgres->query_member(1, "SELECT count(*) FROM tickwire_matches"), "0");
+  }
+
+  const StoreRegisterMatch second_registration{"m", 1, make_record(MatchPhase::kRunning, 8)};
+};
+
+TEST_F(ServerChangeTest, PromotionOfAnAsynchronousStandbyFreesNoId) {
+  lose_registration_in_promotion();
+  EXPECT_THAT(get_error(options, second_registration), HasSubstr("recovery mode"));
+  const StoreState state = call(StoreGetState());
+  EXPECT_TRUE(state.is_recovery_automatic);
+  EXPECT_THAT(state.unreconciled_nodes, testing::ElementsAre("a"));
+
+  report_match({"m", 1, running});
+  EXPECT_FALSE(call(StoreSetRecoveryMode{false, state.recovery_time}).is_recovering);
+  EXPECT_EQ(call(second_registration).record, running);
+  EXPECT_EQ(get_error(options, StoreRegisterMatch{"other", 1, running}), "");
+}
+
+TEST_F(ServerChangeTest, ServerThatHidesItsTimelineCountsAsPromoted) {
+  start_store();
+  query_first_member("ALTER FUNCTION pg_walfile_name RENAME TO hidden_walfile_name");
+  EXPECT_FALSE(call(StoreGetState()).is_recovering);
+  ASSERT_TRUE(postgres->restart_member(0).is_ok());
+  EXPECT_TRUE(call(StoreGetState()).is_recovery_automatic);
+}
+
+TEST_F(ServerChangeTest, CopyOfTheDatabaseFreesNoId) {
+  start_store();
+  query_first_member("CREATE DATABASE original");
+  const StoreOptions original = replace_in_url("/postgres\\?", "/original?");
+  ASSERT_EQ(initialize_store(original).get_message(), "");
+  ASSERT_EQ(get_error(original), "");
+  ASSERT_EQ(query_first_member("CREATE DATABASE restored TEMPLATE original"), "");
+  ASSERT_EQ(get_error(original, StoreRegisterMatch{"m", 1, running}), "");
+  EXPECT_THAT(get_error(replace_in_url("/postgres\\?", "/restored?"), second_registration),
+              HasSubstr("recovery mode"));
+}
+
+// The requests have no heartbeat, like those of a node that has just started.
+TEST_F(ServerChangeTest, RestartConfirmsNoAbsenceUntilTheNodesHaveReported) {
+  start_store();
+  call(StoreRegisterMatch{"m", 1, running});
+  call(StoreHeartbeat{"failed", 1, {}});
+  ASSERT_TRUE(postgres->restart_member(0).is_ok());
+  EXPECT_THAT(get_error(options, StoreRegisterMatch{"new", 1, running}), HasSubstr("just started"));
+  EXPECT_TRUE(call(StoreGetMatch{"new"}).is_recovering);
+  EXPECT_TRUE(call(StoreListMatches()).is_recovering);
+  EXPECT_THAT(get_error(options, StorePrune{}), HasSubstr("just started"));
+  EXPECT_EQ(call(second_registration).record, running);
+
+  EXPECT_EQ(get_code(StoreRegisterMatch{"new", 1, running}), StatusCode::kOk);
+  EXPECT_EQ(call(StoreGetState()).recovery_time, WallTime());
+}
+
+TEST_F(ServerChangeTest, SynchronousFailoverStartsNoRecoveryMode) {
+  start_store({.member_count = 3, .promotes_automatically = false});
+  call(StoreHeartbeat{"failed", 1, {}});
+  postgres->signal_member(0, SIGKILL);
+  ASSERT_EQ(postgres->promote_standby().get_message(), "");
+  EXPECT_EQ(get_code(StoreRegisterMatch{"m", 1, running}), StatusCode::kOk);
+  EXPECT_EQ(call(StoreGetState()).recovery_time, WallTime());
 }
 
 TEST_F(PostgresTest, PassBeforeTheCommitOfADeletionReconcilesNoNode) {
