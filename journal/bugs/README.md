@@ -338,7 +338,7 @@
 - [An unresolved match that was acknowledged and then ended never offered its result](acknowledged-before-the-end.md)
 - [A read of events got the answer of an older read](event-read-shares-older-read.md)
 - [A result was read slowly from a distant store](slow-read-of-distant-result.md)
-- [A token from after a kick by the game counted as revoked (partly open)](token-after-kick-by-game.md)
+- [A token from after a kick by the game counted as revoked](token-after-kick-by-game.md)
 - [The deletion check reported events that the store had](deletion-check-unserved-events.md)
 - [A pruned unresolved match stays unresolved after a restore (open)](restored-row-without-voters.md)
 - [An aborted match showed a lower term than before (no bug)](aborted-record-with-earlier-term.md)

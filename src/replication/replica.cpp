@@ -338,9 +338,9 @@ bool Replica::may_resume_match(Duration max_stall, TimePoint now) const {
          !state.log.get_last_position().is_final && now - state.release_time <= max_stall;
 }
 
-bool Replica::may_lack_frames(TimePoint now) const {
+bool Replica::may_lack_frames() const {
   const Standby* const standby = implementation_->get_standby();
-  return standby != nullptr && standby->may_lack_frames(now);
+  return standby != nullptr && standby->may_lack_frames();
 }
 
 Term Replica::get_term() const { return get_config().term; }

@@ -230,7 +230,7 @@ class Replica {
   // tick and has released one within `max_stall`.
   [[nodiscard]] bool may_resume_match(Duration max_stall, TimePoint now) const;
   // True on a standby that has lost its primary, while the other standby may have further ticks.
-  [[nodiscard]] bool may_lack_frames(TimePoint now) const;
+  [[nodiscard]] bool may_lack_frames() const;
   // The term of get_config. It also rises when a primary re-elects itself.
   [[nodiscard]] Term get_term() const;
   // The newest publishable record that this replica knows, and its revision: 0 if it knows none.

@@ -46,9 +46,7 @@ class Standby {
   void append_fetched_frames() { takeover_->append_fetched_frames(); }
   // Returns TimePoint::min() if the primary is gone.
   [[nodiscard]] bool is_taking_over() const { return takeover_.has_value(); }
-  [[nodiscard]] bool may_lack_frames(TimePoint now) const {
-    return takeover_ && takeover_->may_lack_frames(now);
-  }
+  [[nodiscard]] bool may_lack_frames() const { return takeover_ && takeover_->may_lack_frames(); }
   [[nodiscard]] bool is_candidate() const { return takeover_ && takeover_->is_candidate(); }
   // Returns the seeder while this replica is a learner, which no known revision has listed.
   [[nodiscard]] const Seeder* get_seeder() const { return seeder_ ? &*seeder_ : nullptr; }

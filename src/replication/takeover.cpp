@@ -138,9 +138,8 @@ bool Takeover::is_candidate() const {
          (proposal != nullptr && proposal->primary.id == state_.get_id());
 }
 
-bool Takeover::may_lack_frames(TimePoint now) const {
-  return peer_ &&
-         (peer_->log ? get_longest_tick() > state_.log.get_last_tick() : is_peer_answering(now));
+bool Takeover::may_lack_frames() const {
+  return peer_ && (!peer_->log || get_longest_tick() > state_.log.get_last_tick());
 }
 
 void Takeover::send_queries(TimePoint now) {

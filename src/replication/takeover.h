@@ -30,8 +30,8 @@ class Takeover {
   [[nodiscard]] TakeoverBid::Decision get_decision() const { return selection_.get_decision(); }
   // True if this replica has claimed the match or has proposed itself.
   [[nodiscard]] bool is_candidate() const;
-  // True if the other standby has a longer log, or answers and has yet to report its log.
-  [[nodiscard]] bool may_lack_frames(TimePoint now) const;
+  // True if the other standby has a longer log, or has yet to report its log.
+  [[nodiscard]] bool may_lack_frames() const;
 
   // Requires that this replica's proposal has won.
   void append_fetched_frames();

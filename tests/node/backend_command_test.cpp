@@ -1,7 +1,6 @@
 // What the backend may rely on after a command, a kick or an abort, and for a match it never uses.
 #include "match/match_id.h"
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 #include "transport/connect_token.h"
 
 namespace tickwire::test {
@@ -40,6 +39,17 @@ class BackendCommandTest : public ClusterTest {
 
   SimulatedNode& get_node(const ReplicaEndpoint& replica) {
     return cluster->find_node(replica.worker.node);
+  }
+
+  // Requests a token for "alice", and ends the pause a second later. Waits for the response.
+  std::string issue_token_during_pause(const std::function<void(bool)>& set_paused) {
+    std::optional<ControlResponse> response;
+    cluster->submit_request(backend_node, IssueTokenRequest{"m", "alice"},
+                            [&](const ControlResponse& received) { response = received; });
+    cluster->run_until([&] { return response.has_value(); }, 1s);
+    set_paused(false);
+    cluster->run_until([&] { return response.has_value(); }, 10s);
+    return std::get<IssuedToken>(response.value().body).token;
   }
 
   // Afterwards the primary has its state from a checkpoint that is newer than this call.
@@ -164,9 +174,7 @@ TEST_F(BackendCommandTest, StandbyThatMissedAKickIssuesNoRevokedToken) {
   set_paused(true);
   cluster->run_for(5ms);
   get_node(match.standbys.at(0)).set_conditions({});
-  const std::string token = issue_token();
-  set_paused(false);
-  EXPECT_EQ(connect_with_token(token), DisconnectReason::kNone);
+  EXPECT_EQ(connect_with_token(issue_token_during_pause(set_paused)), DisconnectReason::kNone);
 }
 
 class GameKickTest : public BackendCommandTest {
@@ -199,9 +207,7 @@ TEST_F(GameKickTest, TokenAfterTheKickAndTheLossOfThePrimaryIsValid) {
   }
 }
 
-using GameKickKnownIssueTest = GameKickTest;
-
-TEST_F(GameKickKnownIssueTest, TokenOfAStandbyThatReachesNoOtherReplicaIsValid) {
+TEST_F(GameKickTest, StandbyThatReachesNoOtherReplicaIssuesNoRevokedToken) {
   kick_without_standby(0, /*link_rtt_ms=*/10);
   const auto set_paused = [&](bool is_paused) {
     get_node(match.primary).set_conditions({.is_paused = is_paused});
@@ -210,9 +216,7 @@ TEST_F(GameKickKnownIssueTest, TokenOfAStandbyThatReachesNoOtherReplicaIsValid) 
   set_paused(true);
   cluster->run_for(5ms);
   get_node(match.standbys.at(0)).set_conditions({});
-  const std::string token = issue_token();
-  set_paused(false);
-  expect_known_failure([&] { EXPECT_EQ(connect_with_token(token), DisconnectReason::kNone); });
+  EXPECT_EQ(connect_with_token(issue_token_during_pause(set_paused)), DisconnectReason::kNone);
 }
 
 TEST_F(BackendCommandTest, KickThatWaitsForAStandbyDelaysNoLaterRequest) {

@@ -123,7 +123,10 @@ TEST_F(BackendRequestsTest, RequestFindsANewPrimaryWhileTheStoreIsSilent) {
 }
 
 TEST_F(BackendRequestsTest, TokenRequestDoesNotWaitForEachFailedMemberInTurn) {
-  const MatchSummary match = create_match("m");
+  // With a lower tolerance, the last standby may lack a kick, and issues no token.
+  MatchSpec spec = make_test_spec("m");
+  spec.failure_tolerance = 2;
+  const MatchSummary match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
   const int node_index = find_uninvolved_node(match);
   call<MatchStatus>(GetMatchRequest{"m"}, node_index);
   cluster->get_store().set_member_state(0, StoreMemberState::kPaused);

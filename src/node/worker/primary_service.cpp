@@ -347,8 +347,7 @@ class RequestServer {
       return match.get_replica().may_resume_match(kMaxStallWithTokens, context_.get_now());
     };
     const auto answer = [=, this, &match](bool is_confirmed) {
-      respond(is_confirmed && may_resume() &&
-                      !match.get_replica().may_lack_frames(context_.get_now())
+      respond(is_confirmed && may_resume() && !match.get_replica().may_lack_frames()
                   ? ServeResponse{Outcome::kAnswered,
                                   make_token_response(request, match.get_replica(), context_)}
                   : make_unanswered_response(&match, Outcome::kNotPrimary));
