@@ -62,5 +62,19 @@ its drain succeeds. It cannot forget the entry earlier: an old match whose row w
 ## A list while a zone is cut off
 
 Two machines lose the store and the other nodes, and the backend creates a match with a generated id on them. For the other nodes, that run equals one in which those machines
-have failed. A list can therefore either omit the match, or be `unavailable` whenever two listed machines are silent. The second would stop all lists for ten minutes after the loss
-of a zone, and was not built. `ListKnownIssueTest` shows the case, which an independent, model-run test of the core has found.
+have failed. So either the creation or the list must fail. [A quorum now decides which](bugs/list-omits-isolated-match.md).
+
+## Recovery mode while a node is down
+
+The store has lost commits, node X is down, and all other nodes have reconciled. The backend creates the chosen id `m`.
+
+| Run | Before the loss |
+| --- | --- |
+| A | A match `m` was created and has ended since the backup. The machines of its other replicas were drained and replaced, so only X retains it. |
+| B | No match `m` was created. The same machines were replaced. |
+
+The store and every running node are equal in both runs. A creation is wrong in A, so it must be refused in both. `NodeThatIsDownCanBeTheOnlyHolderOfAnId` builds run A, and
+gets a second match if the mode ends early. [The first version](store-recovery.md#noticing-a-loss) waited for all but one machine, and failed in the same way.
+
+A design that copies each id to k nodes again after every drain could ignore k - 1 silent nodes, and has the same two runs for k. It would be a second, replicated register of
+ids, and was not built. `RecoveryModeKnownIssueTest` therefore stays, as a loss of availability and not as a wrong answer.

@@ -382,3 +382,4 @@
 - [One suspected player could abort a match](suspect-aborts-match.md)
 - [A slow restore returned the match to its former primary](slow-restore-returns-match.md)
 - [The promotion of an asynchronous standby freed a running match's id (partly open)](promotion-frees-id.md)
+- [A list omitted a match that was created behind a partition (partly open)](list-omits-isolated-match.md)

@@ -21,6 +21,13 @@ its restored record by the original hash.
 An imported record has only a 64-bit hash of the first request. With 30 parameters, 2^30 sets of stated defaults are equal to a given request, and the hash
 has no structure that would test them together. Accepting the request after an unfinished search would confirm settings that the match may not have.
 
+Neither case has a fix, because the node lacks the information:
+
+| Case | Two histories that give the same row and the same request |
+| --- | --- |
+| The request names a build that no node runs. | The first request stated `p = 1`, and the repeat omits `p`. That build's default was 1 in one history, and 2 in the other. The settings are equal only in the first, and nothing stores that default. |
+| The game has many parameters. | With more than 64, the equal requests outnumber the hashes. So a request with other settings is likely to have an equal one with the stored hash, and even a complete search proves nothing. With fewer, a search helps, but its cost doubles with each parameter. A higher bound only moves the limit. |
+
 Such a refusal no longer claims other settings. Its message says that the node cannot tell.
 
 **Tests.** `UnrecordedDefaultsTest`, and `UnrecordedDefaultsKnownIssueTest` for the open case.

@@ -280,8 +280,10 @@ TEST_F(BackendRequestsTest, UnresolvedMatchCanBeReadAndGivenUp) {
   cluster->run_for(90s);
   EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, node_index).summary.phase,
             MatchPhase::kUnresolved);
-  EXPECT_EQ(call<MatchPage>(ListMatchesRequest{}, node_index).matches.at(0).phase,
-            MatchPhase::kUnresolved);
+  const ListMatchesRequest list{.filter = {.phase = MatchPhase::kUnresolved}};
+  EXPECT_EQ(call<MatchPage>(list, node_index).matches.at(0).phase, MatchPhase::kUnresolved);
+  EXPECT_THAT(get_error(ListMatchesRequest{}, node_index),
+              is_error(StatusCode::kUnavailable, "majority of the machines"));
   EXPECT_THAT(get_error(IssueTokenRequest{"m", "p"}, node_index),
               is_error(StatusCode::kUnavailable, "unresolved"));
   EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}, node_index).missing_nodes.size(), 3U);

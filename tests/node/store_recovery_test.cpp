@@ -126,6 +126,40 @@ TEST_F(StoreRecoveryTest, AutomaticModeWaitsForEveryListedNode) {
   EXPECT_FALSE(read_state().is_recovering);
 }
 
+// Shows why the mode cannot end while even one node is down.
+TEST_F(StoreRecoveryTest, NodeThatIsDownCanBeTheOnlyHolderOfAnId) {
+  for (const bool ends_mode_early : {false, true}) {
+    events.clear();
+    start_nodes(6);
+    match = create_match("m");
+    end_match();
+    cluster->run_for(10s);
+    const int holder_index = get_node_index(match.primary);
+    for (const ReplicaEndpoint& standby : match.standbys) {  // Their machines are replaced.
+      SimulatedNode& node = get_node(standby);
+      node.start_drain();
+      ASSERT_TRUE(cluster->run_until([&] { return !node.is_running(); }, 30s));
+      node.wipe_disk();
+      node.restart();
+      cluster->run_for(3s);
+    }
+    cluster->get_node(holder_index).kill();
+    get_store_data().restore_backup(backup);
+    cluster->run_for(30s);
+    ASSERT_THAT(read_state().reconciled_nodes, SizeIs(5));
+    if (ends_mode_early) {
+      ASSERT_TRUE(get_store_data().execute(StoreSetRecoveryMode{false}).is_ok());
+    }
+    const int node_index = find_uninvolved_node(match);
+    EXPECT_EQ(get_error(CreateMatchRequest{make_test_spec("m")}, node_index).get_code(),
+              ends_mode_early ? StatusCode::kOk : StatusCode::kUnavailable);
+    cluster->get_node(holder_index).restart();
+    cluster->run_for(15s);
+    EXPECT_EQ(count_events(NodeEventKind::kMatchStarted), ends_mode_early ? 2 : 1);
+    EXPECT_EQ(read_record().incarnation != match.incarnation, ends_mode_early);
+  }
+}
+
 TEST_F(StoreRecoveryTest, EventTypesOfAReplacedBuildReturnWithItsResults) {
   start_nodes(3);
   const std::string stable_build = std::exchange(game.build, "canary");
@@ -313,19 +347,97 @@ TEST_F(StoreRecoveryTest, PeersHeartbeatStartsTheModeIfNoOtherNodeHasRunThroughT
   ASSERT_TRUE(get_store_data().execute(StoreSetRecoveryMode{false}).is_ok());
   cluster->run_for(10s);
   EXPECT_FALSE(read_state().is_recovering);
-  EXPECT_TRUE(cluster->call_node(0, ListMatchesRequest{}).status.is_ok());
+  // Any other list needs a second node.
+  EXPECT_THAT(get_error(ListMatchesRequest{.filter = {.phase = MatchPhase::kUnresolved}}, 0),
+              is_success());
 }
 
-using ListKnownIssueTest = StoreRecoveryTest;
-
-TEST_F(ListKnownIssueTest, ListOmitsNoMatchOfAnIsolatedZone) {
-  start_nodes(6);
-  for (const int index : {0, 1}) {
-    cluster->get_node(index).set_conditions({.is_partitioned = true});
+class IsolatedCreationTest : public StoreRecoveryTest {
+ protected:
+  // The first `node_count` nodes then reach only each other.
+  void isolate_nodes(int node_count) {
+    for (int index = 0; index < node_count; ++index) {
+      cluster->get_node(index).set_conditions({.is_partitioned = true});
+    }
+    cluster->run_for(10s);
   }
-  cluster->run_for(10s);
-  call<MatchStatus>(CreateMatchRequest{make_test_spec("")}, 0);
-  const ControlResponse response = cluster->call_node(5, ListMatchesRequest{});
+
+  Status create_generated_match(int node_index = 0) {
+    return cluster->call_node(node_index, CreateMatchRequest{make_test_spec("")}).status;
+  }
+};
+
+TEST_F(IsolatedCreationTest, MinorityConfirmsNoMatchThatAListOmits) {
+  start_nodes(6);
+  isolate_nodes(2);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    EXPECT_THAT(create_generated_match(), is_error(StatusCode::kUnavailable, "majority"));
+  }
+  EXPECT_EQ(count_events(NodeEventKind::kMatchStarted), 1);
+  EXPECT_THAT(call<MatchPage>(ListMatchesRequest{}, 5).matches, IsEmpty());
+
+  for (const int index : {0, 1}) {
+    cluster->get_node(index).set_conditions({});
+  }
+  EXPECT_THAT(create_generated_match(), is_success());
+}
+
+TEST_F(IsolatedCreationTest, ListIsUnavailableWhileAMajorityMayCreateMatches) {
+  start_nodes(6);
+  isolate_nodes(4);
+  EXPECT_THAT(create_generated_match(), is_success());
+  EXPECT_THAT(get_error(ListMatchesRequest{}, 5), is_error(StatusCode::kUnavailable, "majority"));
+  EXPECT_THAT(get_error(ListMatchesRequest{.filter = {.phase = MatchPhase::kUnresolved}}, 5),
+              is_success());
+}
+
+TEST_F(IsolatedCreationTest, ListHasAMatchOfAnOutageWhoseVotersAreSilent) {
+  start_cluster({.cluster = {.node_count = 40}});
+  cluster->run_for(5s);
+  cluster->get_store().set_all_member_states(StoreMemberState::kKilled);
+  match = create_match("");
+  const int listing_index = find_uninvolved_node(match);
+  ASSERT_EQ(match.standbys.size(), 2U);
+  for (const ReplicaEndpoint& member : {match.primary, match.standbys[0], match.standbys[1]}) {
+    get_node(member).set_conditions({.is_paused = true});
+  }
+  cluster->get_store().set_interceptor([&](int node_index, const StoreRequest& /*request*/) {
+    return StoreRequestFault{.drops_request = node_index != listing_index};
+  });
+  cluster->get_store().set_all_member_states(StoreMemberState::kRunning);
+  EXPECT_THAT(call<MatchPage>(ListMatchesRequest{}, listing_index).matches, SizeIs(1));
+}
+
+TEST_F(IsolatedCreationTest, LossOfTheLargerOfTwoZonesStopsNeitherListsNorCreations) {
+  start_cluster({.cluster = {.node_count = 5, .zone_count = 2}});
+  cluster->run_for(3s);
+  for (const int index : {0, 2, 4}) {
+    cluster->get_node(index).kill();
+  }
+  EXPECT_THAT(call<MatchPage>(ListMatchesRequest{}, 1).matches, IsEmpty());
+  cluster->run_for(15s);
+  EXPECT_THAT(create_generated_match(1), is_success());
+  EXPECT_THAT(call<MatchPage>(ListMatchesRequest{}, 3).matches, SizeIs(1));
+}
+
+TEST_F(IsolatedCreationTest, LossOfTheStoreAndOneOfThreeZonesStopsNoCreation) {
+  start_cluster({.cluster = {.node_count = 12, .zone_count = 3}});
+  cluster->run_for(3s);
+  cluster->get_store().set_all_member_states(StoreMemberState::kPaused);
+  for (const int index : {0, 3, 6, 9}) {
+    cluster->get_node(index).kill();
+  }
+  EXPECT_THAT(create_generated_match(1), is_success());
+}
+
+using ListKnownIssueTest = IsolatedCreationTest;
+
+TEST_F(ListKnownIssueTest, ListOmitsNoMatchOfAMajorityThatIsIsolatedForOverTenMinutes) {
+  start_nodes(3);
+  isolate_nodes(2);
+  cluster->run_for(12min);
+  ASSERT_THAT(create_generated_match(), is_success());
+  const ControlResponse response = cluster->call_node(2, ListMatchesRequest{});
   expect_known_failure([&] {
     EXPECT_TRUE(!response.status.is_ok() || !std::get<MatchPage>(response.body).matches.empty());
   });

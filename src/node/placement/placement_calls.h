@@ -5,6 +5,7 @@
 
 #include "match/match_spec.h"
 #include "node/directory/directory_client.h"
+#include "replication/match_config.h"
 #include "replication/standby_rank.h"
 
 namespace tickwire {
@@ -70,7 +71,8 @@ struct HostReplicaResponse {
   ReplicaId replica_id = 0;
   double score = 0;
   Status status;
-  TICKWIRE_FIELDS(outcome, replica_id, score, status)
+  std::optional<MatchRecord> record{};  // With kHosted, for a primary with a generated id.
+  TICKWIRE_FIELDS(outcome, replica_id, score, status, record)
 };
 
 // For a primary, the response comes when the match exists or its creation has failed, or after

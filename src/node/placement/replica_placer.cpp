@@ -224,7 +224,7 @@ class ReplicaPlacer::Placement : public std::enable_shared_from_this<Placement> 
     }
     switch (response->outcome) {
       case kHosted:
-        callback_({Outcome::kHosted, {}, {response->replica_id, worker}});
+        callback_({Outcome::kHosted, {}, {response->replica_id, worker}, response->record});
         return;
       case kFailed:
         callback_({.status = get_error(*response)});

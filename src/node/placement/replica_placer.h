@@ -34,6 +34,7 @@ struct PlacementResult {
   Outcome outcome = Outcome::kRefused;
   Status status{};
   ReplicaEndpoint replica{};
+  std::optional<MatchRecord> record{};  // With kHosted, for a primary with a generated id.
 };
 
 class ReplicaPlacer {

@@ -93,7 +93,7 @@ void HostedMatch::await_creation(Callback<HostReplicaResponse> callback) {
   if (creation_) {
     creation_->add_callback(std::move(callback));
   } else {
-    callback({.outcome = HostReplicaResponse::Outcome::kHosted, .replica_id = id_});
+    callback(make_creation_response(get_spec().match_id, id_, get_replica()));
   }
 }
 

@@ -81,7 +81,7 @@ bool MatchCreation::poll_outcome(bool is_record_durable) {
     return false;
   }
   if (replica.get_revision() != 0) {
-    answer_callbacks({.outcome = Outcome::kHosted, .replica_id = context_.id});
+    answer_callbacks(make_creation_response(context_.spec.match_id, context_.id, replica));
   } else {
     answer_callbacks({.outcome = has_load_failed_ ? Outcome::kLoadFailed : Outcome::kFailed,
                       .replica_id = context_.id,
@@ -96,10 +96,19 @@ void MatchCreation::answer_callbacks(const HostReplicaResponse& response) {
   }
 }
 
+HostReplicaResponse make_creation_response(const std::string& match_id, ReplicaId replica_id,
+                                           const Replica& replica) {
+  HostReplicaResponse response{.outcome = Outcome::kHosted, .replica_id = replica_id};
+  if (is_generated_match_id(match_id) && replica.get_revision() != 0) {
+    response.record = {replica.get_config(), replica.get_revision()};
+  }
+  return response;
+}
+
 void register_match_id(ServiceContext& context, const std::string& match_id,
                        const MatchRecord& record, std::weak_ptr<void> owner,
                        ReplicaHost::RegistrationCallback callback) {
-  if (is_generated_match_id(match_id)) {  // Unique by construction. Reconciliation adds its row.
+  if (is_generated_match_id(match_id)) {  // Unique by construction. CreationPublisher adds its row.
     context.scheduler.run_after(
         {}, [&context, callback = std::move(callback)] { callback({}, context.get_now()); });
     return;

@@ -35,4 +35,8 @@ void register_match_id(ServiceContext& context, const std::string& match_id,
                        const MatchRecord& record, std::weak_ptr<void> owner,
                        ReplicaHost::RegistrationCallback callback);
 
+// For a primary whose match exists.
+HostReplicaResponse make_creation_response(const std::string& match_id, ReplicaId replica_id,
+                                           const Replica& replica);
+
 }  // namespace tickwire

@@ -4,6 +4,7 @@
 
 #include "match/match_id.h"
 #include "node/placement/replica_placer.h"
+#include "node/requests/creation_publisher.h"
 #include "node/requests/forwarding.h"
 #include "node/requests/match_resolution.h"
 #include "node/requests/spec_comparison.h"
@@ -53,11 +54,12 @@ class Creation : public std::enable_shared_from_this<Creation> {
 
  public:
   Creation(ServiceContext& context, MatchLocator& locator, ReplicaPlacer& placer,
-           CreateMatchRequest request, OperationPointer operation,
+           CreationPublisher& publisher, CreateMatchRequest request, OperationPointer operation,
            std::function<bool()> is_draining)
       : context_(context),
         locator_(locator),
         placer_(placer),
+        publisher_(publisher),
         spec_(std::move(request.spec)),
         preferred_node_(std::move(request.preferred_node)),
         build_(spec_.build.empty() ? context.game.build : spec_.build),
@@ -66,7 +68,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
 
   void start_attempt() {
     if (spec_.match_id.empty()) {
-      probe_silent_creators();
+      publisher_.wait_until_available(operation_, bind_method(&Creation::probe_silent_creators));
     } else {
       resolve_match(context_, locator_, {.match_id = spec_.match_id, .is_creation = true},
                     bind_method(&Creation::handle_resolution));
@@ -213,7 +215,13 @@ class Creation : public std::enable_shared_from_this<Creation> {
     switch (placement.outcome) {
       case PlacementResult::Outcome::kHosted:
         operation_->record_possible_effect();
-        read_status({match_id}, worker);
+        if (placement.record) {
+          publisher_.publish_record(
+              {match_id, placement.record->revision, placement.record->config}, operation_,
+              bind_method(&Creation::read_status, GetMatchRequest{match_id}, worker));
+        } else {
+          read_status({match_id}, worker);
+        }
         break;
       case PlacementResult::Outcome::kUnknown:
         operation_->record_possible_effect();
@@ -257,6 +265,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
   ServiceContext& context_;
   MatchLocator& locator_;
   ReplicaPlacer& placer_;
+  CreationPublisher& publisher_;
   MatchSpec spec_;  // As requested.
   std::string preferred_node_;
   std::string build_;
@@ -272,10 +281,10 @@ class Creation : public std::enable_shared_from_this<Creation> {
 }  // namespace
 
 void start_creation(ServiceContext& context, MatchLocator& locator, ReplicaPlacer& placer,
-                    CreateMatchRequest request, OperationPointer operation,
-                    std::function<bool()> is_draining) {
-  std::make_shared<Creation>(context, locator, placer, std::move(request), std::move(operation),
-                             std::move(is_draining))
+                    CreationPublisher& publisher, CreateMatchRequest request,
+                    OperationPointer operation, std::function<bool()> is_draining) {
+  std::make_shared<Creation>(context, locator, placer, publisher, std::move(request),
+                             std::move(operation), std::move(is_draining))
       ->start_attempt();
 }
 

@@ -5,12 +5,13 @@
 
 namespace tickwire {
 
+class CreationPublisher;
 class MatchLocator;
 class ReplicaPlacer;
 
 // Completes `operation`. While `is_draining` returns true, it does not wait for a game to load.
 void start_creation(ServiceContext& context, MatchLocator& locator, ReplicaPlacer& placer,
-                    CreateMatchRequest request, OperationPointer operation,
-                    std::function<bool()> is_draining);
+                    CreationPublisher& publisher, CreateMatchRequest request,
+                    OperationPointer operation, std::function<bool()> is_draining);
 
 }  // namespace tickwire

@@ -1,11 +1,12 @@
 #include "node/requests/match_lister.h"
 
 #include "node/outbox/outbox_messages.h"
+#include "node/requests/creation_publisher.h"
+#include "node/requests/listing_committee.h"
 #include "node/requests/results.h"
 #include "node/services/node_list.h"
 #include "node/services/scatter_gather.h"
 #include "node/voting/quorum_probe.h"
-#include "replication/match_attributes.h"
 
 namespace tickwire {
 namespace {
@@ -37,10 +38,17 @@ void MatchLister::list_matches(const ListMatchesRequest& request,
     return;
   }
   next_callbacks_.emplace_back([=, this](const Status& status) {
-    if (status.is_ok()) {
-      read_page(request, operation);
+    const auto repeat = [=, this] { list_matches(request, operation); };
+    if (!status.is_ok()) {
+      operation->respond_or_retry(repeat, {status});
+    } else if (has_silent_quorum_ && request.filter.phase != MatchPhase::kUnresolved) {
+      // Only a match with a row can be unresolved.
+      operation->schedule_retry(
+          "a majority of the machines does not answer, and may have created matches that the "
+          "store lacks",
+          repeat);
     } else {
-      operation->respond_or_retry([=, this] { list_matches(request, operation); }, {status});
+      read_page(request, operation);
     }
   });
   start_search();
@@ -61,45 +69,50 @@ void MatchLister::start_search() {
     return;
   }
   current_callbacks_.swap(next_callbacks_);
-  scatter_gather<std::monostate>(
-      context_.nodes->get_nodes(),
-      [this](const auto& node, const Callback<std::monostate>& respond) {
-        fetch_records(resolve_control_plane(context_, *node), 0, respond);
+  const auto search_voters = [this](bool has_enough_answers) {
+    has_silent_quorum_ = !has_enough_answers;
+    // The voters also have the later records. A silent node is no error.
+    scatter_gather<bool>(
+        context_.nodes->get_nodes(),
+        [this](const auto& node, const Callback<bool>& respond) {
+          fetch_records(resolve_control_plane(context_, *node), ListUnreportedMatchesRequest{},
+                        kPeerCallTimeout, respond);
+        },
+        [this](const auto& /*replies*/) { report_records(); });
+  };
+  ListingCommittee(context_).call_member_of_each_quorum(
+      [this](const WorkerEndpoint& member, const Callback<bool>& respond) {
+        fetch_records(member, ListHeldRecordsRequest{}, kCommitteeCallTimeout, respond);
       },
-      [this](const auto& /*replies*/) { report_records(); });
+      search_voters);
 }
 
-// A silent node is no error, because each of its matches has a voter on another machine.
-void MatchLister::fetch_records(const WorkerEndpoint& node, Incarnation after_incarnation,
-                                const Callback<std::monostate>& callback) {
-  context_.rpc.call(node, ListUnreportedMatchesRequest{after_incarnation}, {kPeerCallTimeout},
-                    [=, this](const Result<std::vector<PublishedRecord>>& records) {
-                      if (!records.is_ok()) {
-                        callback({});
-                        return;
-                      }
-                      for (const PublishedRecord& record : *records) {
-                        PublishedRecord& newest = unreported_records_[record.config.incarnation];
-                        if (record.supersedes(newest)) {
-                          newest = record;
-                        }
-                      }
-                      records->size() == kMaxUnreportedMatchesPerResponse
-                          ? fetch_records(node, records->back().config.incarnation, callback)
-                          : callback({});
-                    });
+template <class Request>
+void MatchLister::fetch_records(const WorkerEndpoint& node, Request request, Duration timeout,
+                                const Callback<bool>& callback) {
+  context_.rpc.call(
+      node, request, {timeout}, [=, this](const Result<std::vector<PublishedRecord>>& records) {
+        if (!records.is_ok() || current_callbacks_.empty()) {
+          callback(false);
+          return;
+        }
+        for (const PublishedRecord& record : *records) {
+          PublishedRecord& newest = unreported_records_[record.config.incarnation];
+          if (record.supersedes(newest)) {
+            newest = record;
+          }
+        }
+        records->size() == kMaxUnreportedMatchesPerResponse
+            ? fetch_records(node, Request{records->back().config.incarnation}, timeout, callback)
+            : callback(true);
+      });
 }
 
 void MatchLister::report_records() {
   StoreReportMatches request;
   while (!unreported_records_.empty() && request.reports.size() < kMaxReportsPerRequest) {
     const auto entry = unreported_records_.extract(unreported_records_.begin());
-    const PublishedRecord& record = entry.mapped();
-    request.reports.push_back(
-        {.match_id = record.match_id,
-         .revision = record.revision,
-         .record = record.config,
-         .creation_time = read_match_attributes(record.config).creation_time});
+    request.reports.push_back(make_match_report(entry.mapped()));
   }
   if (request.reports.empty()) {
     finish_search({});

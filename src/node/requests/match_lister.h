@@ -19,8 +19,10 @@ class MatchLister {
 
   // The steps of a search of all nodes, in order. At most one search is in progress.
   void start_search();
-  void fetch_records(const WorkerEndpoint& node, Incarnation after_incarnation,
-                     const Callback<std::monostate>& callback);
+  // `callback` gets false if the node has not answered.
+  template <class Request>
+  void fetch_records(const WorkerEndpoint& node, Request request, Duration timeout,
+                     const Callback<bool>& callback);
   void report_records();
   void finish_search(const Status& status);
 
@@ -28,6 +30,7 @@ class MatchLister {
   std::vector<Callback<Status>> current_callbacks_;  // Of the search in progress.
   // That search may miss a match that was confirmed before these requests, so they share the next.
   std::vector<Callback<Status>> next_callbacks_;
+  bool has_silent_quorum_ = false;  // Of the ListingCommittee, in the last search.
   std::map<Incarnation, PublishedRecord> unreported_records_;
 };
 

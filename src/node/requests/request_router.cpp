@@ -83,7 +83,7 @@ void RequestRouter::start_operation(ControlRequest request, Callback<ControlResp
   } else if (const auto* const workers = std::get_if<ListWorkersRequest>(&request)) {
     list_workers(context_, *workers, operation);
   } else if (auto* const creation = std::get_if<CreateMatchRequest>(&request)) {
-    start_creation(context_, locator_, placer_, std::move(*creation), operation,
+    start_creation(context_, locator_, placer_, publisher_, std::move(*creation), operation,
                    [this] { return is_draining_; });
   } else {
     forward_request(context_, locator_, std::move(request), operation);

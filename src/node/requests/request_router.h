@@ -3,6 +3,7 @@
 
 #include "node/placement/replica_placer.h"
 #include "node/requests/completion_reader.h"
+#include "node/requests/creation_publisher.h"
 #include "node/requests/event_reader.h"
 #include "node/requests/match_lister.h"
 #include "node/services/control.h"
@@ -37,6 +38,7 @@ class RequestRouter {
   ServiceContext& context_;
   MatchLocator& locator_;
   ReplicaPlacer placer_;
+  CreationPublisher publisher_{context_};
   MatchLister lister_{context_};
   CompletionReader completions_{context_};
   EventReader events_{context_, locator_};

@@ -55,6 +55,8 @@ enum class RpcMethod : std::uint8_t {
   kRecordAcknowledgement = 114,
   kReadOutboxFile = 115,
   kServeRequest = 120,
+  kHoldRecord = 121,
+  kListHeldRecords = 122,
   kListSegments = 140,
   kReadSegmentPart = 141,
 };

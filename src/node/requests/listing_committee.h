@@ -1,0 +1,37 @@
+// The nodes that hold the records of new matches while the store does not confirm them.
+#pragma once
+
+#include "node/services/service_context.h"
+
+namespace tickwire {
+
+// Long enough for a member in another region.
+inline constexpr Duration kCommitteeCallTimeout = 1s;
+
+// One node of each of up to nine machines, spread over the zones. A creation without the store
+// needs the answers of a quorum, and a list fails if a quorum is silent. So a list reaches a holder
+// of each confirmed record.
+class ListingCommittee {
+ public:
+  // Must call its second argument once, with whether the member has answered.
+  using MemberCall = std::function<void(const WorkerEndpoint&, Callback<bool>)>;
+
+  explicit ListingCommittee(const ServiceContext& context);
+
+  // Both call `callback` once, as soon as the answers suffice, or with false after the last call.
+  void call_quorum(const MemberCall& call, Callback<bool> callback) const;
+  void call_member_of_each_quorum(const MemberCall& call, Callback<bool> callback) const;
+
+ private:
+  using MemberSet = std::vector<bool>;  // By index in `members_`.
+
+  // A majority that is not within one of several zones, so that no zone's loss stops the lists.
+  [[nodiscard]] bool is_quorum(const MemberSet& members) const;
+  void call_members(const MemberCall& call,
+                    const std::function<bool(const MemberSet&)>& is_sufficient,
+                    Callback<bool> callback) const;
+
+  std::vector<WorkerEndpoint> members_;  // Control planes.
+};
+
+}  // namespace tickwire
