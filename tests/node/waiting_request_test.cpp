@@ -107,6 +107,24 @@ TEST_F(WaitingRequestTest, EventReadFindsAMatchThatWasCreatedBeforeTheRequest) {
   EXPECT_EQ(responses[1].status.get_message(), "");
 }
 
+TEST_F(WaitingRequestTest, RequestThatJoinsAnOlderReadKeepsItsTimeLimit) {
+  call<AppliedTick>(EndMatchRequest{"m"});
+  cluster->run_for(1s);
+  cluster->get_store().set_interceptor([this](int sender_index, const StoreRequest& /*request*/) {
+    return StoreRequestFault{.response_delay = sender_index == node_index ? 1800ms : 0ms};
+  });
+  for (const ControlRequest& request : {ControlRequest(make_echo_read(1s)),
+                                        ControlRequest(ReadCompletionsRequest{.wait_time = 1s})}) {
+    submit_requests(request);
+    cluster->run_for(100ms);
+    submit_requests(request);
+    cluster->run_for(1s + 5s);
+    EXPECT_EQ(responses.size(), 2U) << request.index();
+    cluster->run_for(10s);
+    responses.clear();
+  }
+}
+
 TEST_F(WaitingRequestTest, CopiesOfOneFeedPageAreBoundedInBytes) {
   constexpr std::size_t kRequestCount = 200;
   MatchConfig record;

@@ -105,7 +105,7 @@ void EventReader::handle_request(const ReadEventsRequest& request,
                                  Callback<ControlResponse> respond) {
   if (request.wait_time == 0s && request.types.empty() && !request.is_decoded &&
       request.limit <= kMaxPageSize) {
-    forward_read(request, /*is_internal=*/false, kNever,
+    forward_read(request, /*is_internal=*/false,
                  [first = request.first_sequence, respond = std::move(respond)](
                      ControlResponse response, const std::string& /*build*/) {
                    if (auto* const page = std::get_if<EventPage>(&response.body)) {
@@ -138,8 +138,7 @@ void EventReader::handle_request(const ReadEventsRequest& request,
   }
 }
 
-void EventReader::start_read(const Key& key, Duration hold_time, TimePoint deadline,
-                             std::size_t limit) {
+void EventReader::start_read(const Key& key, Duration hold_time, std::size_t limit) {
   if (!waiters_.has_waiters(key)) {
     waiters_.take_group(key);
     return;
@@ -153,13 +152,13 @@ void EventReader::start_read(const Key& key, Duration hold_time, TimePoint deadl
                 {},
                 false,
                 key.is_read_only},
-               /*is_internal=*/true, deadline,
+               /*is_internal=*/true,
                std::bind_front(&EventReader::handle_page, this, key, ++last_read_number_,
                                context_.get_now() + hold_time));
 }
 
 void EventReader::forward_read(const ReadEventsRequest& request, bool is_internal,
-                               TimePoint deadline, ReadCallback respond) {
+                               ReadCallback respond) {
   struct ReadState {
     const Operation* operation = nullptr;
     std::function<void()> release_slot = [] {};
@@ -174,7 +173,7 @@ void EventReader::forward_read(const ReadEventsRequest& request, bool is_interna
   if (is_internal) {
     operation->mark_internal_read();
   }
-  operation->set_deadline(std::min(deadline, context_.get_now() + kRequestTimeout));
+  operation->set_deadline(context_.get_now() + kRequestTimeout);
   operation->schedule_timeout();
   if (request.wait_time > 0s) {  // The primary holds this read, and it rarely gets a full page.
     forward_request(context_, locator_, request, operation);
@@ -206,7 +205,6 @@ void EventReader::handle_page(const Key& key, std::uint64_t read_number, TimePoi
   Key next_key = key;
   next_key.sequence += page != nullptr ? page->events.size() : 0;
   bool is_new_group = false;
-  TimePoint scan_deadline = kNever;  // A waiter cannot finish while a read of its scan is pending.
   std::size_t scan_limit = kMaxPageSize;
   bool needs_new_read = false;
   for (auto& [id, waiter] : waiters_.take_group(key)) {
@@ -223,7 +221,6 @@ void EventReader::handle_page(const Key& key, std::uint64_t read_number, TimePoi
       waiter.finish(can_continue.get_status());
     } else if (*can_continue && ((is_scanning && context_.get_now() < waiter.scan_end_time) ||
                                  (waiter.page.events.empty() && !waiters_.has_expired(waiter)))) {
-      scan_deadline = std::min(scan_deadline, waiter.end_time + kRequestTimeout);
       // A read of the store takes several round trips, whatever its size.
       if (is_scanning && page->result_revision > 0) {
         scan_limit = std::max(scan_limit, waiter.limit - waiter.page.events.size());
@@ -245,8 +242,7 @@ void EventReader::handle_page(const Key& key, std::uint64_t read_number, TimePoi
     time = std::max(time + kMinReadInterval, next_key == key ? retry_time : time);
   }
   context_.scheduler.run_at(time, [=, this] {
-    is_scanning ? start_read(next_key, 0s, scan_deadline, scan_limit)
-                : start_read(next_key, kMaxHoldTime);
+    is_scanning ? start_read(next_key, 0s, scan_limit) : start_read(next_key, kMaxHoldTime);
   });
 }
 

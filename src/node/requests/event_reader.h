@@ -51,10 +51,8 @@ class EventReader {
   // The second argument is the match's build.
   using ReadCallback = std::function<void(ControlResponse, const std::string&)>;
 
-  void forward_read(const ReadEventsRequest& request, bool is_internal, TimePoint deadline,
-                    ReadCallback respond);
-  void start_read(const Key& key, Duration hold_time, TimePoint deadline = kNever,
-                  std::size_t limit = kMaxPageSize);
+  void forward_read(const ReadEventsRequest& request, bool is_internal, ReadCallback respond);
+  void start_read(const Key& key, Duration hold_time, std::size_t limit = kMaxPageSize);
   void handle_page(const Key& key, std::uint64_t read_number, TimePoint retry_time,
                    const ControlResponse& response, const std::string& build);
 

@@ -3,6 +3,8 @@
 
 #include <map>
 
+#include "common/error.h"
+#include "node/requests/operation.h"
 #include "node/services/control.h"
 #include "node/services/service_context.h"
 
@@ -19,7 +21,7 @@ class WaiterTable {
   // Returns true if the group is new. The caller then reads for it, and calls `take_group`.
   [[nodiscard]] bool add_waiter(const Key& key, Waiter waiter) {
     const std::uint64_t id = ++last_id_;
-    scheduler_.run_at(waiter.end_time, [this, id] { finish_idle_waiter(id); });
+    scheduler_.run_at(waiter.end_time, [this, id] { handle_end_time(id); });
     return return_waiter(key, id, std::move(waiter));
   }
 
@@ -64,15 +66,27 @@ class WaiterTable {
     std::optional<Status> idle_status;
   };
 
-  void finish_idle_waiter(std::uint64_t id) {
+  // A waiter can need several reads in a row, but gets one kRequestTimeout for all of them.
+  void handle_end_time(std::uint64_t id) {
     const auto entry = groups_by_waiter_.find(id);
     if (entry == groups_by_waiter_.end()) {
       return;
     }
-    if (Group& group = *entry->second; group.idle_status) {
-      groups_by_waiter_.erase(entry);
-      group.waiters.extract(id).mapped().finish(*group.idle_status);
+    if (const std::optional<Status>& idle_status = entry->second->idle_status) {
+      finish_waiter(id, *idle_status);
+      return;
     }
+    scheduler_.run_after(kRequestTimeout, [this, id] {
+      if (groups_by_waiter_.contains(id)) {
+        finish_waiter(id, make_error(StatusCode::kUnavailable,
+                                     "the read has not finished within {} ms after wait_s",
+                                     kRequestTimeout / 1ms));
+      }
+    });
+  }
+
+  void finish_waiter(std::uint64_t id, const Status& status) {
+    groups_by_waiter_.extract(id).mapped()->waiters.extract(id).mapped().finish(status);
   }
 
   Scheduler& scheduler_;
