@@ -70,7 +70,8 @@ class RequestHandler {
   RequestHandler(SqlTransaction& transaction, const ClusterRow& cluster, bool is_full)
       : transaction_(transaction), cluster_(cluster), is_full_(is_full) {}
 
-  // A heartbeat that was delayed past its run's deregistration does not undo it.
+  // A heartbeat that was delayed past its run's deregistration does not undo it. One that was sent
+  // later does, as after a reload of the right cluster keys.
   Response operator()(const StoreHeartbeat& request) {
     const bool has_lost_commits =
         has_lost_heartbeat(transaction_, cluster_, request.previous_heartbeat);
@@ -80,9 +81,10 @@ class RequestHandler {
              run_id = $2, record = $3, heartbeat_time = $4, expiry_time = $5, is_deregistered = 0,
              change_time = CASE WHEN stored.run_id = $2 AND stored.record = $3
                                  AND stored.expiry_time > $6 THEN stored.change_time ELSE $4 END
-           WHERE stored.run_id <> $2 OR stored.is_deregistered = 0)",
+           WHERE stored.run_id <> $2 OR stored.is_deregistered = 0 OR stored.change_time < $7)",
         request.node, request.run_id, request.record, cluster_.now,
-        cluster_.now + request.time_to_live, cluster_.now + kCursorOverlap);
+        cluster_.now + request.time_to_live, cluster_.now + kCursorOverlap,
+        request.previous_heartbeat.time);
     if (has_lost_commits) {
       start_automatic_recovery(transaction_, cluster_, request.previous_heartbeat.time);
     }

@@ -85,6 +85,20 @@ TEST_F(KeyMonitorTest, NodeWithOtherKeysIsNeverReadyAndLeavesPlacementUntilItIsR
   EXPECT_EQ(count_registered_workers(), 40U);
 }
 
+TEST_F(KeyMonitorTest, NodeIsRegisteredInTheStoreAgainAfterItsKeysAreReloaded) {
+  start_cluster_with_keys(3);
+  const auto get_stored_state = [&] {
+    return cluster->get_store().get_data().execute(StoreListNodes())->nodes.at(0).state;
+  };
+  restart_node(0, other_keyring);
+  cluster->run_for(10s);
+  ASSERT_EQ(get_stored_state(), RegistrationState::kDeregistered);
+  set_keyring(0, cluster_keyring);
+  cluster->run_for(10s);
+  EXPECT_EQ(get_stored_state(), RegistrationState::kLive);
+  EXPECT_FALSE(cluster->get_store().get_data().execute(StoreHeartbeat{"other"})->is_recovering);
+}
+
 TEST_F(KeyMonitorTest, NodeThatActivatesAKeyBeforeTheOthersHaveItIsNotReady) {
   start_cluster_with_keys(3, /*threads_per_node=*/4);
   Keyring rotated = *cluster_keyring;

@@ -47,6 +47,15 @@ TEST_P(StoreConformanceTest, DeregistrationAppliesOnlyToItsRun) {
   EXPECT_EQ(call(StoreListNodes()).nodes.at(0).state, RegistrationState::kLive);
 }
 
+TEST_P(StoreConformanceTest, HeartbeatFromBeforeADeregistrationDoesNotUndoIt) {
+  const WallTime time = call(StoreHeartbeat{"node", 1, {}, 1h}).heartbeat_time;
+  call(StoreDeregisterNode{"node", 1});
+  call(StoreHeartbeat{"node", 1, {}, 1h, {"node", 1, time}});
+  EXPECT_EQ(call(StoreListNodes()).nodes.at(0).state, RegistrationState::kDeregistered);
+  call(StoreHeartbeat{"node", 1, {}, 1h, {"node", 1, time + 1h}});
+  EXPECT_EQ(call(StoreListNodes()).nodes.at(0).state, RegistrationState::kLive);
+}
+
 TEST_P(StoreConformanceTest, FirstRegistrationOwnsTheId) {
   const MatchConfig first = make_record(MatchPhase::kRunning, ~Incarnation{0});
   EXPECT_FALSE(call(StoreGetMatch{"m"}).match);
