@@ -383,3 +383,6 @@
 - [A slow restore returned the match to its former primary](slow-restore-returns-match.md)
 - [The promotion of an asynchronous standby freed a running match's id (partly open)](promotion-frees-id.md)
 - [A list omitted a match that was created behind a partition (partly open)](list-omits-isolated-match.md)
+- [A waiting read of events took twice its time limit](shared-read-exceeds-time-limit.md)
+- [A node stayed deregistered after a reload of the right keys](reloaded-node-stays-deregistered.md)
+- [On a busy worker, a tick that awaited another thread counted as a crash](job-thread-wait-counts-as-hang.md)

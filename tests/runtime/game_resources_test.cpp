@@ -13,6 +13,7 @@
 #include "runtime/game/game_process_set.h"
 #include "runtime/game/load_threads.h"
 #include "runtime/game/memory_limit.h"
+#include "runtime/system/cpu_affinity.h"
 #include "runtime/system/process_usage.h"
 #include "support/known_failure.h"
 #include "support/runtime_fixture.h"
@@ -173,6 +174,28 @@ TEST_F(GameResourcesTest, ThreadThatStartsDuringALateRequestGetsTheNormalPriorit
   process->lower_priority();
   ASSERT_TRUE(process->poll_response(kTestTimeout).value().is_ok());
   expect_normal_priority();
+}
+
+TEST_F(GameResourcesTest, WaitOfALateRequestIncludesThatOfAJobThread) {
+  const std::vector shared_cores{sched_getcpu()};
+  load_game([&](MatchSetup& setup) {
+    setup.relevance = std::make_shared<CallbackRule>([&] {
+      std::thread([&] {
+        set_allowed_cores(shared_cores);
+        *shared_value = 1;
+        consume_cpu_time(1h);
+      }).join();
+    });
+  });
+  send_selection_request();
+  ASSERT_TRUE(wait_until([&] { return !process->poll_response({}) && *shared_value == 1; }));
+  process->lower_priority();
+  const std::jthread competitor([&](const std::stop_token& token) {
+    set_allowed_cores(shared_cores);
+    while (!token.stop_requested()) {
+    }
+  });
+  EXPECT_TRUE(wait_until([&] { return process->read_cpu_wait() >= 300ms; }));
 }
 
 using GameProcessKnownIssueTest = GameResourcesTest;

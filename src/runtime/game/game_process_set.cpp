@@ -1,6 +1,7 @@
 #include "runtime/game/game_process_set.h"
 
 #include <sys/epoll.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -63,7 +64,7 @@ class GameProcessSet::Process final : public GameProcess {
 
   void send_request(ByteSpan request, bool is_awaited) override {
     set_unanswered(true);
-    earlier_wait_.reset();
+    late_start_.reset();
     if (end_.is_ok() && request.size() > kMaxGameMessageBytes) {
       end_ = make_error(StatusCode::kInternal, "the match's state exceeds {} bytes",
                         kMaxGameMessageBytes);
@@ -119,8 +120,9 @@ class GameProcessSet::Process final : public GameProcess {
   }
 
   void lower_priority() override {
-    if (!earlier_wait_) {
-      earlier_wait_ = read_main_thread_wait();
+    if (!late_start_) {
+      late_start_ = {std::chrono::steady_clock::now(), read_cpu_time(), read_main_thread_wait()};
+      job_wait_ = {};
     }
     if (set_.can_raise_priority_ && pid_ > 0 && !has_low_priority_) {
       has_low_priority_ =
@@ -132,11 +134,12 @@ class GameProcessSet::Process final : public GameProcess {
     return pid_ > 0 ? read_process_cpu_time(pid_) : 0s;
   }
 
-  // A late tick counts only the thread whose priority is lowered, because it may not wait for any
-  // other. A load counts the thread that has waited longest. Reads files of /proc.
+  // A late tick counts the main thread or its job threads, and a load the thread that has waited
+  // longest. Reads files of /proc.
   [[nodiscard]] Duration read_cpu_wait() const override {
-    if (earlier_wait_) {
-      return std::max(read_main_thread_wait() - *earlier_wait_, {});
+    if (late_start_) {
+      job_wait_ = std::max(job_wait_, estimate_job_wait());
+      return std::max(read_main_thread_wait() - late_start_->main_thread_wait, job_wait_);
     }
     Duration max_wait{};
     for (const std::filesystem::path& thread : list_thread_directories(pid_)) {
@@ -146,6 +149,26 @@ class GameProcessSet::Process final : public GameProcess {
   }
 
  private:
+  // The state at a request's first `lower_priority`.
+  struct LateStart {
+    std::chrono::steady_clock::time_point time;
+    Duration cpu_time;
+    Duration main_thread_wait;
+  };
+
+  // The kernel forgets the wait of a thread that has exited, so this derives it from the CPU time
+  // per runnable job thread. A thread with a lower priority than a late tick's is background work,
+  // whose wait must not excuse a deadlock.
+  [[nodiscard]] Duration estimate_job_wait() const {
+    const int max_nice_value = get_late_tick_nice_value(get_own_nice_value());
+    const auto job_count = std::ranges::count_if(list_runnable_threads(pid_), [&](pid_t thread_id) {
+      return thread_id != pid_ && getpriority(PRIO_PROCESS, thread_id) <= max_nice_value;
+    });
+    return job_count == 0 ? Duration()
+                          : std::chrono::steady_clock::now() - late_start_->time -
+                                (read_cpu_time() - late_start_->cpu_time) / job_count;
+  }
+
   [[nodiscard]] Duration read_main_thread_wait() const {
     return read_thread_wait(fmt::format("/proc/{}", pid_));
   }
@@ -201,8 +224,9 @@ class GameProcessSet::Process final : public GameProcess {
   pid_t pid_ = 0;
   bool is_unanswered_ = false;
   bool has_low_priority_ = false;
-  bool is_cause_unknown_ = false;         // The executing call may not have ended the process.
-  std::optional<Duration> earlier_wait_;  // At this request's first `lower_priority`.
+  bool is_cause_unknown_ = false;  // The executing call may not have ended the process.
+  std::optional<LateStart> late_start_;
+  mutable Duration job_wait_{};  // The highest estimate since `late_start_`.
   Status end_;  // Not OK once the process has ended. Last, because `start` sets the others.
 };
 

@@ -8,6 +8,16 @@
 #include "runtime/system/system.h"
 
 namespace tickwire {
+namespace {
+
+// Returns the fields of a process's or thread's `stat` that follow the command's name.
+std::istringstream read_stat_fields(const std::filesystem::path& directory) {
+  std::string line;
+  std::getline(std::ifstream(directory / "stat"), line);
+  return std::istringstream(line.substr(line.rfind(')') + 1));
+}
+
+}  // namespace
 
 Duration read_process_cpu_time(pid_t pid) {
   clockid_t clock{};
@@ -32,8 +42,7 @@ ProcessUsage read_descendant_usage(pid_t pid, bool reads_memory) {
   for (const pid_t child : list_child_processes(pid)) {
     const std::string directory = "/proc/" + std::to_string(child);
     std::string word;
-    std::getline(std::ifstream(directory + "/stat"), word);
-    std::istringstream fields(word.substr(word.rfind(')') + 1));
+    std::istringstream fields = read_stat_fields(directory);
     for (int index = 0; index < kFieldsBeforeChildTimes; ++index) {
       fields >> word;
     }
@@ -73,6 +82,16 @@ std::vector<std::filesystem::path> list_thread_directories(pid_t pid) {
     directories.push_back(entry->path());
   }
   return directories;
+}
+
+std::vector<pid_t> list_runnable_threads(pid_t pid) {
+  std::vector<pid_t> thread_ids;
+  for (const std::filesystem::path& thread : list_thread_directories(pid)) {
+    if (char state = 0; read_stat_fields(thread) >> state && state == 'R') {
+      thread_ids.push_back(std::stoi(thread.filename()));
+    }
+  }
+  return thread_ids;
 }
 
 }  // namespace tickwire

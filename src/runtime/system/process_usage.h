@@ -29,5 +29,7 @@ Duration read_process_cpu_time(pid_t pid);
 ProcessUsage read_descendant_usage(pid_t pid, bool reads_memory = true);
 std::vector<pid_t> list_child_processes(pid_t pid);
 std::vector<std::filesystem::path> list_thread_directories(pid_t pid);
+// The threads that run or wait for a core.
+std::vector<pid_t> list_runnable_threads(pid_t pid);
 
 }  // namespace tickwire
