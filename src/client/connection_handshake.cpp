@@ -19,6 +19,8 @@ constexpr int kUrgentSendCount = 3;
 constexpr Duration kFallbackDelay = 1s;
 // Without any reply by then, every replica that this client knows has probably gone.
 constexpr Duration kUnansweredFallbackDelay = 500ms;
+// The same for a search that has not even had a Challenge from one of those replicas.
+constexpr Duration kSilentSearchDelay = 250ms;
 // Longer than a round trip and the tick of the join.
 constexpr Duration kAlternateAddressDelay = 500ms;
 constexpr std::size_t kMaxCandidateCount = 32 + kMaxTokenAddressCount;
@@ -45,6 +47,9 @@ void ConnectionHandshake::start_search(std::span<const ReplicaAddress> servers, 
     add_candidate(server, now);
   }
   add_token_candidates(now);
+  // Their cookies then arrive before their requests are due, which saves a round trip.
+  add_fallback_candidates(now);
+  silence_check_time_ = now + kSilentSearchDelay;
 }
 
 void ConnectionHandshake::cancel_join() {
@@ -190,6 +195,14 @@ void ConnectionHandshake::add_token_candidates(TimePoint now) {
   has_reply_ = false;
 }
 
+void ConnectionHandshake::add_fallback_candidates(TimePoint now) {
+  const std::size_t known_count = candidates_.size();
+  add_token_addresses(token_.addresses.size(), now);
+  for (Candidate& candidate : std::span(candidates_).subspan(known_count)) {
+    candidate.min_request_time = kNever;
+  }
+}
+
 void ConnectionHandshake::add_token_addresses(std::size_t count, TimePoint now) {
   for (std::size_t index = 0; index < count; ++index) {
     add_candidate({0, token_.addresses[index], token_.alternate_addresses[index]}, now);
@@ -255,14 +268,23 @@ void ConnectionHandshake::send_datagrams(DatagramSink& sink, TimePoint now) {
     failure_ = timeout_reason_;
     return;
   }
+  if (now >= silence_check_time_) {
+    silence_check_time_ = kNever;
+    const auto is_answering_replica = [](const Candidate& candidate) {
+      return candidate.cookie && candidate.min_request_time != kNever;
+    };
+    if (std::ranges::none_of(candidates_, is_answering_replica)) {
+      fallback_time_ = now;
+    }
+  }
   if (is_active() && now >= fallback_time_) {
     fallback_time_ = kNever;
-    const std::size_t known_count = candidates_.size();
-    add_token_addresses(token_.addresses.size(), now);
-    // Their hellos need not wait, which saves the request a round trip.
-    for (Candidate& candidate : std::span(candidates_).subspan(known_count)) {
-      candidate.min_request_time =
-          has_reply_ ? now + kFallbackDelay - kUnansweredFallbackDelay : now;
+    add_fallback_candidates(now);
+    for (Candidate& candidate : candidates_) {
+      if (candidate.min_request_time == kNever) {
+        candidate.min_request_time =
+            has_reply_ ? now + kFallbackDelay - kUnansweredFallbackDelay : now;
+      }
     }
   }
   for (Candidate& candidate : candidates_) {
@@ -292,7 +314,7 @@ TimePoint ConnectionHandshake::get_next_deadline() const {
   if (!is_active()) {
     return kNever;
   }
-  TimePoint deadline = std::min(timeout_time_, fallback_time_);
+  TimePoint deadline = std::min({timeout_time_, fallback_time_, silence_check_time_});
   for (const Candidate& candidate : candidates_) {
     deadline = std::min(deadline, get_send_time(candidate));
   }

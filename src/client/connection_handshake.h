@@ -65,6 +65,8 @@ class ConnectionHandshake {
   [[nodiscard]] TimePoint get_send_time(const Candidate& candidate) const;
   void record_refusal(Candidate& candidate, DisconnectReason reason);
   void add_token_candidates(TimePoint now);
+  // Adds the token's other addresses. They get hellos, but no request before `fallback_time_`.
+  void add_fallback_candidates(TimePoint now);
   void add_token_addresses(std::size_t count, TimePoint now);
   void add_candidate(const ReplicaAddress& server, TimePoint now);
   // Returns the index of the candidate that has `address`, or the number of candidates.
@@ -78,7 +80,8 @@ class ConnectionHandshake {
   Aead cipher_;
   TimePoint timeout_time_;
   TimePoint fallback_time_ = kNever;
-  bool has_reply_ = false;  // Since the join or the search began.
+  TimePoint silence_check_time_ = kNever;  // Only in a search.
+  bool has_reply_ = false;                 // Since the join or the search began.
   std::vector<Candidate> candidates_;
   Address likely_primary_;
   std::optional<ConnectReply> admitting_reply_;

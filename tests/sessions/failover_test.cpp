@@ -250,6 +250,34 @@ TEST(FailoverTest, SearchHasTheCookieOfAFallbackAddressBeforeItsRequestIsDue) {
   EXPECT_EQ(request_time - search_time, 1s);
 }
 
+TEST(FailoverTest, SearchAsksAFallbackAddressEarlyIfNoReplicaAnswersItsHello) {
+  for (const bool answers_hello : {false, true}) {
+    SessionCluster cluster(make_test_spec(), 1);
+    const Address fallback_address =
+        cluster.add_replica(*Match::create(cluster.game, make_test_spec("other"))).get_address();
+    cluster.get_primary().sessions.set_replicas(std::span(&cluster.get_primary().endpoint, 1));
+    ConnectToken token = cluster.issue_token(cluster.make_claims("alice"));
+    token.addresses.assign(kFirstFallbackAddressIndex, cluster.get_primary().get_address());
+    token.addresses.push_back(fallback_address);
+    SessionClient& client = cluster.add_client(token, make_clean_link(200));
+    cluster.run_for(2s);
+    TimePoint search_time = kNever;
+    TimePoint request_time = kNever;
+    client.drops_uplink = [&](const Address& server, ByteSpan datagram) {
+      if (get_packet_type(datagram) == PacketType::kHello) {
+        search_time = std::min(search_time, cluster.now);
+        return server != fallback_address && !answers_hello;
+      }
+      if (server == fallback_address) {
+        request_time = cluster.now;
+      }
+      return true;
+    };
+    ASSERT_TRUE(cluster.run_until([&] { return request_time != kNever; }, 5s));
+    EXPECT_EQ(request_time - search_time, answers_hello ? 500ms : 250ms);
+  }
+}
+
 TEST(FailoverTest, PrimaryThatReplicatesNothingDoesNotRefuseAJoinAsFull) {
   MatchSpec spec = make_test_spec();
   spec.player_capacity = 1;

@@ -12,7 +12,7 @@ void replace_only_replica(SessionCluster& cluster) {
   cluster.get_primary().sessions.set_replicas(std::span(&cluster.get_primary().endpoint, 1));
 }
 
-TEST(ReplicaSearchKnownIssueTest, ClientWhoseReplicasWereAllReplacedResumesWithinTwoSeconds) {
+TEST(ReplicaSearchTest, ClientWhoseReplicasWereAllReplacedResumesWithinTwoSeconds) {
   SessionCluster cluster(make_test_spec(), 1);
   cluster.step = 2ms;
   // The token's first three addresses are the replica's, and its fourth refers to the match.
@@ -39,7 +39,7 @@ TEST(ReplicaSearchKnownIssueTest, ClientWhoseReplicasWereAllReplacedResumesWithi
     ASSERT_NE(view, client.views.end());
     max_gap = std::max(max_gap, view->time - failure_time);
   }
-  expect_known_failure([&] { EXPECT_LE(max_gap, 2s); });
+  EXPECT_LE(max_gap, 2s);
 }
 
 TEST(ReplicaSearchKnownIssueTest, ClientFindsItsMatchAfterEveryMachineThatItKnowsHasFailed) {
