@@ -1,6 +1,7 @@
 // Threads, child processes and failed allocations of a real game process.
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -44,7 +45,8 @@ class GameResourcesTest : public testing::Test {
   }
 
   // `adjust_setup` runs in the game's process, at the end of its `create_match`.
-  void load_game(const std::function<void(MatchSetup&)>& adjust_setup) {
+  void load_game(const std::function<void(MatchSetup&)>& adjust_setup,
+                 const GameProcessOptions& options = {}) {
     game.create_match = [adjust_setup, create_setup = game.create_match](const MatchInfo& info) {
       Result<MatchSetup> setup = create_setup(info);
       adjust_setup(*setup);
@@ -52,7 +54,7 @@ class GameResourcesTest : public testing::Test {
     };
     server = *ForkServer::start(game);
     ASSERT_TRUE(server->wait_until_ready().is_ok());
-    process = games.emplace(*server).start_process(1, {});
+    process = games.emplace(*server).start_process(1, options);
     ASSERT_TRUE(call_game(LoadGameRequest{make_test_spec()}).is_ok());
   }
 
@@ -284,7 +286,16 @@ struct ProcessEnd {
   void (*end_process)();
   bool is_on_other_thread = false;
   bool is_conclusive = true;
+  std::uint64_t memory_limit_mib = 0;
 };
+
+// Like Mono and Godot after a failed allocation, it does not report why it exits.
+void exit_with_320_mib() {
+  // A sanitizer's `mmap` would add shadow memory.
+  syscall(SYS_mmap, nullptr, std::size_t{320} << 20, PROT_READ | PROT_WRITE,
+          MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, off_t{0});
+  _exit(1);
+}
 
 void PrintTo(const ProcessEnd& end, std::ostream* stream) { *stream << end.name; }
 
@@ -301,7 +312,8 @@ TEST_P(CrashAttributionTest, BlamesThePlayerOnlyIfItsOwnCallHasEndedTheProcess) 
                                                : end.end_process();
                       })};
   };
-  load_game([](MatchSetup& /*setup*/) {});
+  load_game([](MatchSetup& /*setup*/) {},
+            {.memory_limit_bytes = GetParam().memory_limit_mib << 20});
   ASSERT_TRUE(call_game(StartGameRequest{}).is_ok());
   Frame frame;
   frame.reset(/*new_tick=*/1, /*new_term=*/1);
@@ -319,6 +331,8 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(ProcessEnd{"Abort", [] { std::abort(); }}, ProcessEnd{"Exit", [] { _exit(7); }},
                     ProcessEnd{"AbortOnOtherThread", [] { std::abort(); }, true, false},
                     ProcessEnd{"ExitOnOtherThread", [] { _exit(7); }, true, false},
+                    ProcessEnd{"ExitNearMemoryLimit", exit_with_320_mib, false, false, 400},
+                    ProcessEnd{"ExitFarBelowMemoryLimit", exit_with_320_mib, false, true, 1000},
                     ProcessEnd{"Kill", [] { kill(getpid(), SIGKILL); }, false, false},
                     ProcessEnd{"FailedAllocation", [] { throw std::bad_alloc(); }, false, false}),
     testing::PrintToStringParamName());

@@ -53,11 +53,13 @@ std::optional<ChildExit> reap_child() {
   }
   const std::uint32_t flags = read_main_thread_flags(child.si_pid);
   int status = 0;
-  waitpid(child.si_pid, &status, 0);
+  rusage usage{};
+  wait4(child.si_pid, &status, 0, &usage);
   return ChildExit{child.si_pid,
                    {is_ended_from_outside(flags) ? GameNotice::Kind::kEndedFromOutside
                                                  : GameNotice::Kind::kExited,
-                    status}};
+                    status},
+                   static_cast<std::uint64_t>(usage.ru_maxrss) * 1024};
 }
 
 void mark_game_process() {

@@ -14,6 +14,7 @@ namespace tickwire {
 struct ChildExit {
   pid_t pid = 0;
   GameNotice notice;  // kExited or kEndedFromOutside.
+  std::uint64_t peak_resident_bytes = 0;
 };
 
 // Returns nullopt if no child has ended. Never blocks.

@@ -75,6 +75,7 @@ class ServerLoop {
  private:
   struct Child {
     FileDescriptor socket;  // The game's end.
+    std::uint64_t memory_limit_bytes = 0;
     bool is_closed = false;
     TimePoint kill_time = kNever;
   };
@@ -101,7 +102,12 @@ class ServerLoop {
       has_reaped = true;
       if (const auto child = children_.extract(exit->pid)) {
         kill(-exit->pid, SIGKILL);  // The processes that the game has started in its group.
-        send_game_notice(child.mapped().socket, exit->notice);
+        GameNotice notice = exit->notice;
+        if (may_have_reached_memory_limit(exit->peak_resident_bytes,
+                                          child.mapped().memory_limit_bytes)) {
+          notice.kind = GameNotice::Kind::kEndedNearMemoryLimit;
+        }
+        send_game_notice(child.mapped().socket, notice);
       }
     }
     if (has_reaped) {
@@ -128,7 +134,7 @@ class ServerLoop {
     } else if (pid < 0) {
       send_game_notice(socket, {GameNotice::Kind::kForkFailed, errno});
     } else {
-      children_[pid].socket = std::move(socket);
+      children_[pid] = {std::move(socket), request.options.memory_limit_bytes};
     }
   }
 

@@ -14,7 +14,8 @@ struct GameNotice {
     kExited,            // From the fork server. `value` is the status of waitpid.
     kForkFailed,        // From the fork server. `value` is errno.
     kEndedFromOutside,  // As kExited, if another thread or SIGKILL has ended the main thread.
-    kClosed,            // Never sent: the other end is closed, or has sent something else.
+    kEndedNearMemoryLimit,  // As kExited, if the process may have reached its memory limit.
+    kClosed,                // Never sent: the other end is closed, or has sent something else.
   };
 
   Kind kind = Kind::kClosed;

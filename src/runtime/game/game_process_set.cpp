@@ -27,7 +27,8 @@ Duration read_thread_wait(const std::filesystem::path& directory) {
 
 std::string describe_end(const GameNotice& notice) {
   using Kind = GameNotice::Kind;
-  const bool has_exited = notice.kind == Kind::kExited || notice.kind == Kind::kEndedFromOutside;
+  const bool has_exited = notice.kind == Kind::kExited || notice.kind == Kind::kEndedFromOutside ||
+                          notice.kind == Kind::kEndedNearMemoryLimit;
   if (has_exited && WIFSIGNALED(notice.value)) {
     const char* const name = sigabbrev_np(WTERMSIG(notice.value));
     return name != nullptr ? fmt::format("was ended by SIG{}", name)
@@ -201,12 +202,18 @@ class GameProcessSet::Process final : public GameProcess {
       end_ = make_error(StatusCode::kInternal,
                         "the game's process ran out of memory; game.memory_limit_mib is {}",
                         memory_limit_bytes_ >> 20);
+    } else if (notice.kind == GameNotice::Kind::kEndedNearMemoryLimit) {
+      end_ = make_error(
+          StatusCode::kInternal,
+          "the game's process {}, and may have run out of memory; game.memory_limit_mib is {}",
+          describe_end(notice), memory_limit_bytes_ >> 20);
     } else {
       end_ = make_error(StatusCode::kInternal, "the game's process {}", describe_end(notice));
     }
     // The allocation that fails need not be the one that has used up the memory.
-    is_cause_unknown_ =
-        notice.kind == GameNotice::Kind::kEndedFromOutside || memory_->is_out_of_memory != 0;
+    is_cause_unknown_ = notice.kind == GameNotice::Kind::kEndedFromOutside ||
+                        notice.kind == GameNotice::Kind::kEndedNearMemoryLimit ||
+                        memory_->is_out_of_memory != 0;
     pid_ = 0;  // The id may be reused. The fork server kills a process that is still running.
   }
 

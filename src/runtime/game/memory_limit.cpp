@@ -21,20 +21,32 @@ bool has_oom_group(const std::filesystem::path& root_directory) {
   return false;
 }
 
+// Returns the size that has `label`, such as "VmData:", in the status of the calling process.
+std::uint64_t read_own_memory_bytes(std::string_view label) {
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word && word != label;) {
+  }
+  std::uint64_t size_kib = 0;
+  status >> size_kib;
+  return size_kib * 1024;
+}
+
 }  // namespace
 
 // RLIMIT_DATA, unlike RLIMIT_AS, ignores the address space that a runtime only reserves.
 void limit_memory(std::uint64_t limit_bytes) {
-  std::ifstream status("/proc/self/status");
-  std::uint64_t inherited_kib = 0;
-  for (std::string word; status >> word && word != "VmData:";) {
-  }
-  status >> inherited_kib;
   if (rlimit limit{}; limit_bytes > 0 && getrlimit(RLIMIT_DATA, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max =
-        std::min<rlim_t>(limit.rlim_max, inherited_kib * 1024 + limit_bytes);
+        std::min<rlim_t>(limit.rlim_max, read_own_memory_bytes("VmData:") + limit_bytes);
     setrlimit(RLIMIT_DATA, &limit);
   }
+}
+
+// The limit counts mapped memory, which is unknown after the exit. A runtime maps stacks and heaps
+// that it never touches, so the resident size can stay below the limit.
+bool may_have_reached_memory_limit(std::uint64_t peak_resident_bytes, std::uint64_t limit_bytes) {
+  return limit_bytes > 0 &&
+         peak_resident_bytes >= read_own_memory_bytes("RssAnon:") + limit_bytes / 4 * 3;
 }
 
 void raise_oom_score(const std::filesystem::path& root_directory) {
