@@ -302,6 +302,9 @@
 - [A seat's next holder was sent the despawns of objects that only the previous one saw](stream-of-previous-seat-holder.md)
 - [With two paths, a snapshot that took a second never arrived](two-paths-restart-transfer.md)
 - [`UdpClient` could not search for replicas](udp-client-cannot-search.md)
+- [Bots on real processes bypassed the client's transport](bots-bypass-transport.md)
+- [A client whose replicas were all replaced resumed after more than 2 s](slow-replica-search.md)
+- [A leak in a C# or Godot game removed an innocent player](leak-removes-player.md)
 - [After an unannounced restore, a chosen id was `not_found` or started a second match](unannounced-restore.md)
 - [Three protocols had changed since 746c1906 without a new version](unraised-protocol-versions.md)
 - [An unread standard output evicted players and aborted the match](unread-game-output.md)

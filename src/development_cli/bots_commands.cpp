@@ -166,7 +166,8 @@ void add_bots_command(CommandLine& command_line) {
                   "Bot threads; 0 chooses by the number of clients and cores")
       ->check(CLI::Range(0, 1024));
   command.add_option("--bind", arguments->bind_address,
-                     "The address of the clients' sockets; [::]:0 reaches IPv6 nodes");
+                     "The address of the clients' sockets; [::]:0 reaches IPv6 nodes. With a "
+                     "specific address, the bots bypass the transport of UdpClient");
   command.add_flag("--quiet", arguments->is_quiet, "Prints no progress");
 }
 

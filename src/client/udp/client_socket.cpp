@@ -23,6 +23,13 @@ Status ClientSocket::open(const Address& destination) {
   return status.is_ok() || sockets_[1 - index].open().is_ok() ? Status() : status;
 }
 
+void ClientSocket::close() {
+  unanswered_time_ = kNever;
+  for (NativeSocket& socket : sockets_) {
+    socket.close();
+  }
+}
+
 bool ClientSocket::send_directly(const Address& destination, ByteSpan payload) {
   using Outcome = NativeSocket::SendOutcome;
   NativeSocket& socket = sockets_[get_family_index(destination)];
@@ -79,10 +86,7 @@ std::optional<ClientSocket::Datagram> ClientSocket::receive(TimePoint now) {
     }
   }
   if (now - kReopenSilence >= unanswered_time_) {
-    unanswered_time_ = kNever;
-    for (NativeSocket& socket : sockets_) {
-      socket.close();
-    }
+    close();
   }
   return std::nullopt;
 }

@@ -23,6 +23,8 @@ class ClientSocket {
 
   // Opens the socket of the family of `destination`, or else the other one.
   Status open(const Address& destination);
+  // The next datagram then leaves from a new port.
+  void close();
   // A datagram that cannot be sent counts as lost.
   void send(const Address& destination, ByteSpan payload, TimePoint now);
   // The payload is valid until the next call.

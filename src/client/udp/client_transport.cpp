@@ -32,11 +32,11 @@ void ClientTransport::send(const OutgoingDatagram& datagram, TimePoint now) {
 std::optional<ClientTransport::Datagram> ClientTransport::receive(TimePoint now, bool is_stalled) {
   fallback_.set_stalled(is_stalled);
   if (const auto datagram = second_udp_ ? second_udp_->receive(now) : std::nullopt) {
-    return Datagram{datagram->source, datagram->payload, 1};
+    return Datagram{datagram->source, datagram->payload, 1, datagram->handle};
   }
   if (const auto datagram = udp_.receive(now)) {
     fallback_.handle_udp_datagram(datagram->payload, now);
-    return Datagram{datagram->source, datagram->payload};
+    return Datagram{datagram->source, datagram->payload, 0, datagram->handle};
   }
   const auto datagram = fallback_.receive(now);
   return datagram ? std::optional(Datagram{datagram->source, datagram->payload}) : std::nullopt;

@@ -18,9 +18,12 @@ class ClientTransport {
     Address source;
     ByteSpan payload;
     std::size_t path_index = 0;
+    std::optional<std::uintptr_t> udp_handle{};  // Nullopt if it has arrived over a WebSocket.
   };
 
   Status open(const Address& destination) { return udp_.open(destination); }
+  // The next datagram of the first path then leaves from a new port.
+  void close_udp_sockets() { udp_.close(); }
   // Replaces the socket of the second path, or closes it if `interface_name` is empty. Changes
   // nothing if it fails.
   Status set_second_interface(const std::string& interface_name, const Address& destination);

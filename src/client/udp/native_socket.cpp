@@ -82,7 +82,8 @@ std::optional<NativeSocket::Datagram> NativeSocket::receive(std::span<std::byte>
         recvfrom(static_cast<Handle>(*handle_), reinterpret_cast<char*>(buffer.data()),
                  static_cast<BufferSize>(buffer.size()), 0, &source.generic, &source_size);
     if (size >= 0) {
-      return Datagram{read_native_address(source), buffer.first(static_cast<std::size_t>(size))};
+      return Datagram{read_native_address(source), buffer.first(static_cast<std::size_t>(size)),
+                      *handle_};
     }
     if (const int error = get_last_error(); !contains_error(error, kSkippedReceiveErrors)) {
       handle_invalidation(error);

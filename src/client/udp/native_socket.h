@@ -26,6 +26,7 @@ class NativeSocket {
   struct Datagram {
     Address source;
     ByteSpan payload;
+    std::uintptr_t handle = 0;  // Of the socket that has received it.
   };
   enum class SendOutcome : std::uint8_t {
     kDone,  // Sent, or dropped because of a transient error.

@@ -73,7 +73,7 @@ BotPlayer::BotPlayer(PlayerContext& context, ClientIndex index, const StartClien
              context.record.by_link[link_section_.name], context.record.timeline, now),
       history_{.player_id = start.player_id},
       hashes_views_(start.hashes_views),
-      needs_view_freeze_(is_light_bot(context.scenario, start)),
+      is_light_(is_light_bot(context.scenario, start)),
       bot_(context.application.create_bot(context.parameters, random_.draw_bits())),
       now_(now),
       next_frame_time_(now +
@@ -125,10 +125,16 @@ Status BotPlayer::open_sockets() {
     tcp_path_->reset_connections();
   }
   for (Path& path : paths_) {
-    Result<std::unique_ptr<PlayerSocket>> socket = context_.host.open_socket();
+    path.link.clear_nat_mappings();
+    if (path.socket && path.socket->change_port()) {
+      continue;
+    }
+    // A second path has only UDP, and a light bot saves system calls by reading in batches.
+    Result<std::unique_ptr<PlayerSocket>> socket = &path == &paths_.front() && !is_light_
+                                                       ? context_.host.open_transport()
+                                                       : context_.host.open_socket();
     TICKWIRE_RETURN_IF_ERROR(socket);
     path.socket = std::move(*socket);
-    path.link.clear_nat_mappings();
   }
   return {};
 }
@@ -326,6 +332,7 @@ void BotPlayer::read_sockets() {
       record_downlink(source, bytes, receive_time);
       path.link.push_downlink(source, bytes, receive_time);
     };
+    path.socket->set_stalled(is_stalled());
     path.socket->receive_datagrams(std::cref(receive));
   }
   next_read_time_ =
@@ -347,8 +354,7 @@ std::size_t BotPlayer::get_packet_size(const Address& server, ByteSpan datagram)
 
 void BotPlayer::deliver_datagrams() {
   if (tcp_path_) {
-    while (const auto datagram =
-               tcp_path_->receive(client_->get_state() == ConnectionState::kReconnecting)) {
+    while (const auto datagram = tcp_path_->receive(is_stalled())) {
       client_->handle_datagram(datagram->source, datagram->payload, get_client_time());
     }
     return;
@@ -506,6 +512,10 @@ void BotPlayer::send_notice(PlayerNotice::Kind kind, const TimeInterval& interva
                              .interval = interval,
                              .reason = std::move(reason),
                              .last_play_time = get_last_play_time()});
+}
+
+bool BotPlayer::is_stalled() const {
+  return client_->get_state() == ConnectionState::kReconnecting;
 }
 
 bool BotPlayer::has_unreplicated_input() const {

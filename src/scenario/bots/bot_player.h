@@ -79,6 +79,7 @@ class BotPlayer final : private ClientListener {
   void handle_disconnect();
   void stop_with_notice(PlayerNotice::Kind kind, std::string reason = {});
   void send_notice(PlayerNotice::Kind kind, const TimeInterval& interval, std::string reason = {});
+  [[nodiscard]] bool is_stalled() const;
   [[nodiscard]] bool has_unreplicated_input() const;
   [[nodiscard]] std::optional<TimePoint> get_last_play_time() const;
   [[nodiscard]] TimePoint get_client_time() const;
@@ -100,7 +101,8 @@ class BotPlayer final : private ClientListener {
   ClientHistory history_;
   std::uint64_t undecodable_count_ = 0;  // As last reported.
   bool hashes_views_;
-  bool needs_view_freeze_;  // A light bot decodes only its first second of views.
+  bool is_light_;
+  bool needs_view_freeze_ = is_light_;  // A light bot decodes only its first second of views.
 
   std::unique_ptr<Bot> bot_;
   std::optional<Client> client_;

@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "local_cluster/network_namespace.h"
 #include "runtime/network/udp_socket.h"
+#include "scenario/bots/transport_socket.h"
 #include "scenario/runner/run_schedule.h"
 #include "transport/aead.h"
 
@@ -27,6 +28,9 @@ constexpr Duration kMaxSleep = 20ms;
 // Holds a second of snapshots, in case the thread is descheduled.
 constexpr int kSocketBufferBytes = 1 << 20;
 constexpr std::size_t kReceiveBatchCapacity = 16;
+// A run with pinned cores measures the nodes' CPU time, so only one of this many bots uses the
+// transport of UdpClient, whose sockets have no GRO. See `open_socket`.
+constexpr std::size_t kPinnedTransportInterval = 16;
 
 class UdpPlayerSocket final : public PlayerSocket {
  public:
@@ -84,6 +88,7 @@ class BotThreads::Thread final : private PlayerHost {
       : owner_(owner),
         bind_address_(options.bind_address),
         network_namespace_(options.network_namespace),
+        transport_interval_(scenario.cluster.pin_cores ? kPinnedTransportInterval : 1),
         timeline_step_(get_timeline_step(scenario)),
         bin_end_time_(start_time + timeline_step_),
         group_(scenario, application, *this, start_time, options.players),
@@ -111,6 +116,14 @@ class BotThreads::Thread final : private PlayerHost {
       socket->enable_gro();
     }
     return {std::make_unique<UdpPlayerSocket>(std::move(*socket), receive_batch_)};
+  }
+
+  // UdpClient cannot choose its source address.
+  Result<std::unique_ptr<PlayerSocket>> open_transport() override {
+    const bool is_selected = transport_request_count_++ % transport_interval_ == 0;
+    const bool is_wildcard =
+        bind_address_ == Address() || bind_address_ == Address::from_ipv4(0, 0);
+    return is_selected && is_wildcard ? open_transport_socket(bind_address_) : open_socket();
   }
 
   Result<std::unique_ptr<PlayerSocket>> open_stream(const Address& server) override {
@@ -162,6 +175,8 @@ class BotThreads::Thread final : private PlayerHost {
   BotThreads& owner_;
   Address bind_address_;
   const FileDescriptor* network_namespace_;
+  std::size_t transport_interval_;
+  std::size_t transport_request_count_ = 0;
   Duration timeline_step_;
   TimePoint bin_end_time_;
   std::size_t bin_index_ = 0;

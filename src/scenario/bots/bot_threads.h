@@ -12,7 +12,8 @@ namespace tickwire {
 
 struct BotThreadOptions {
   std::size_t thread_count = 1;
-  Address bind_address;  // With port 0.
+  // With port 0. Unless it is a wildcard, the bots bypass the transport of UdpClient.
+  Address bind_address = Address::from_ipv4(0, 0);
   PlayerOptions players{};
   // The players' side of a VethNetwork. If null, the namespace of the constructing thread.
   const FileDescriptor* network_namespace = nullptr;

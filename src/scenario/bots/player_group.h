@@ -23,6 +23,10 @@ class PlayerSocket {
   // Passes on every datagram that has arrived since the last call. The player calls it at each
   // frame, so an arrival need not wake anything.
   virtual void receive_datagrams(const Receiver& receiver) = 0;
+  // Tells whether the client's session lacks snapshots or acknowledgements.
+  virtual void set_stalled(bool /*is_stalled*/) {}
+  // Takes a new source port. Returns false if the caller must open another socket instead.
+  [[nodiscard]] virtual bool change_port() { return false; }
   // Only a stream can fail.
   [[nodiscard]] virtual bool has_failed() const { return false; }
 };
@@ -32,6 +36,8 @@ class PlayerHost {
   virtual ~PlayerHost() = default;
   // Each socket has a new source address.
   virtual Result<std::unique_ptr<PlayerSocket>> open_socket() = 0;
+  // Returns the transport of UdpClient. Without real sockets, a plain socket stands for it.
+  virtual Result<std::unique_ptr<PlayerSocket>> open_transport() { return open_socket(); }
   // Returns a connection to the WebSocket gateway at `server`. Without real nodes, a socket stands
   // for the gateway's relay.
   virtual Result<std::unique_ptr<PlayerSocket>> open_stream(const Address& /*server*/) {

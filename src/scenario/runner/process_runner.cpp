@@ -17,8 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint32_t kLoopbackIp = 0x7f000001;
-
 std::vector<std::string> list_api_urls(const LocalCluster& cluster) {
   std::vector<std::string> urls;
   for (const LocalNode& node : cluster.get_nodes()) {
@@ -351,12 +349,10 @@ Result<CheckedRun> run_scenario_on_processes(const Scenario& scenario,
   const TimePoint start_time = read_monotonic_clock();
   ProcessHost host(scenario, application, **cluster, start_time);
   const FileDescriptor* const player_namespace = (*cluster)->get_player_namespace();
-  const BotThreadOptions bot_options{
-      .thread_count =
-          choose_bot_thread_count(scenario, count_requested_players(scenario),
-                                  count_bot_cores(scenario.cluster, spare_cores.size())),
-      .bind_address = Address::from_ipv4(player_namespace == nullptr ? kLoopbackIp : 0, 0),
-      .network_namespace = player_namespace};
+  const BotThreadOptions bot_options{.thread_count = choose_bot_thread_count(
+                                         scenario, count_requested_players(scenario),
+                                         count_bot_cores(scenario.cluster, spare_cores.size())),
+                                     .network_namespace = player_namespace};
   Result<RunRecord> record = host.play_scenario({}, bot_options, options.observer, start_time);
   TICKWIRE_RETURN_IF_ERROR(record);
   record->servers = host.stop_cluster();
