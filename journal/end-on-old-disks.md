@@ -31,4 +31,4 @@ cannot ask them. So the nodes act the same in both. Three promises then cannot a
 | A monotonic counter in hardware. | It separates the runs, but VMs and containers rarely have one that stays with the disk. |
 
 What can be promised, and is: the recovered result has `may_lack_events`, and the end holds if one listed disk or the store has it.
-`OldDisksKnownIssueTest` shows the case.
+`OldDisksTest` shows the case.

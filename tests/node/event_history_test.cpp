@@ -3,7 +3,6 @@
 #include "journal/match_export.h"
 #include "node/archive_fixture.h"
 #include "node/result_pages.h"
-#include "support/known_failure.h"
 #include "test_support/fault_commands.h"
 
 namespace tickwire::test {
@@ -305,14 +304,16 @@ TEST_F(EventHistoryTest, DrainOfAFormerReplicasNodeWaitsUntilTheMatchHasItsEvent
   expect_complete_history();
 }
 
-using EventHistoryKnownIssueTest = EventHistoryTest;
-
-TEST_F(EventHistoryKnownIssueTest, OlderEventsAreReadableAfterThePrimaryFailsDuringTheFetch) {
+// Limit A8 of docs/failure-model.md.
+TEST_F(EventHistoryTest, OlderEventsAreUnavailableOnlyWhileBothTheirHoldersAreDown) {
   play_long_match(/*standby_count=*/1);
   lose_original_replicas();
   cluster->run_for(3s);
   ASSERT_EQ(read_record().phase, MatchPhase::kRunning);
-  expect_known_failure([&] { EXPECT_TRUE(get_error(ReadEventsRequest{"m", 1}).is_ok()); });
+  EXPECT_EQ(get_error(ReadEventsRequest{"m", 1}).get_code(), StatusCode::kUnavailable);
+  find_node(match.primary).restart();
+  cluster->run_for(5s);
+  expect_complete_history();
 }
 
 TEST_F(EventHistoryTest, ResultNamesItsMissingEventsUntilAHolderReturns) {

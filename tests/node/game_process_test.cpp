@@ -163,10 +163,10 @@ TEST_P(GameProcessTest, CrashEvictsItsPlayerOnceIfEitherStandbyIsKilledOrUnreach
       ASSERT_TRUE(
           get_client(0).submit_command(to_byte_span(kCrashCommand), cluster->get_time()).is_ok());
       kills_standby ? standby.kill() : get_node(config.primary).block_output_to(standby);
-      cluster->run_for(250ms);
+      cluster->run_for(100ms);
       const Tick tick = get_client(1).get_view().get_tick();
       EXPECT_TRUE(
-          cluster->run_until([&] { return get_client(1).get_view().get_tick() > tick; }, 250ms));
+          cluster->run_until([&] { return get_client(1).get_view().get_tick() > tick; }, 150ms));
       cluster->run_for(1s);
       EXPECT_EQ(get_client(0).get_disconnect_reason(), DisconnectReason::kCrashedGame);
       EXPECT_EQ(count_events(NodeEventKind::kGameCrashed), 1);

@@ -159,6 +159,29 @@ TEST_F(LayoutTest, DistantWitnessLetsEitherZoneFail) {
   }
 }
 
+// Limit A7 of docs/failure-model.md.
+TEST_F(LayoutTest, LossOfAllButOneMachineForReplicasStopsPlayOnlyWhileItLasts) {
+  zone_indexes = {0, 0, 0, 1, 2};
+  const SimulatedClusterOptions options = make_layout(zone_indexes, 1);
+  EXPECT_FALSE(compute_layout_tolerance(count_machines(options), 2, 1).tolerates_zone_loss);
+  start_match_on(options);
+  const Client& client = join_match({"m", "player"}).get_client();
+  cluster->run_for(1s);
+  const auto pause_first_zone = [&](bool is_paused) {
+    for (const int index : {0, 1, 2}) {
+      cluster->get_node(index).set_conditions({.is_paused = is_paused});
+    }
+  };
+  pause_first_zone(true);
+  cluster->run_for(500ms);
+  const Tick tick = client.get_view().get_tick();
+  cluster->run_for(4s);
+  EXPECT_EQ(client.get_view().get_tick(), tick);
+  pause_first_zone(false);
+  expect_play_after(2s);
+  EXPECT_GT(client.get_view().get_tick(), tick);
+}
+
 TEST_F(LayoutTest, MatchIsDegradedWithoutTheWitnessOfTheThirdZone) {
   zone_indexes = {0, 0, 1, 1, 2};
   start_match_on(make_layout(zone_indexes, 1));

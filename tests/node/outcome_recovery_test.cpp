@@ -335,10 +335,10 @@ TEST_F(OutcomeRecoveryTest, FinishedMatchWaitsForItsFirstVotersUntilTheBackendAb
   EXPECT_TRUE(wait_for_phase(MatchPhase::kAborted, 1s));
 }
 
-using OldDisksKnownIssueTest = VotingTest;
+using OldDisksTest = VotingTest;
 
-// See journal/end-on-old-disks.md.
-TEST_F(OldDisksKnownIssueTest, EndHoldsAfterEveryDiskIsReplacedByAnOlderCopy) {
+// Limit A9 of docs/failure-model.md. See journal/end-on-old-disks.md.
+TEST_F(OldDisksTest, EndThatNoDiskHasBecomesAnAbortThatMayLackEvents) {
   start_match(/*node_count=*/2, /*standby_count=*/1);
   set_all_conditions({.blocks_store = true});
   const std::array backups{get_node(voters[0]).get_disk().clone(),
@@ -358,9 +358,9 @@ TEST_F(OldDisksKnownIssueTest, EndHoldsAfterEveryDiskIsReplacedByAnOlderCopy) {
   restart_stopped_nodes();
   ASSERT_TRUE(cluster->run_until([&] { return read_record().is_final(); }, 10s));
   cluster->run_for(5s);
-  EXPECT_TRUE(read_phase() == MatchPhase::kEnded ||
-              call<MatchResult>(GetResultRequest{"m"}).may_lack_events);
-  expect_known_failure([&] { EXPECT_EQ(read_phase(), MatchPhase::kEnded); });
+  const auto result = call<MatchResult>(GetResultRequest{"m"});
+  EXPECT_EQ(result.phase, MatchPhase::kAborted);
+  EXPECT_TRUE(result.may_lack_events);
 }
 
 }  // namespace

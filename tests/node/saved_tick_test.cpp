@@ -1,6 +1,5 @@
 // Clients, event pages and results agree on which events of a match are saved.
 #include "node/voting_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -129,14 +128,15 @@ TEST_F(SavedTickOnFiveNodesTest, ClientIsToldOfThePossibleLossIfAStandbyAborts) 
   EXPECT_EQ(player->get_client().get_disconnect_reason(), DisconnectReason::kMatchFailed);
 }
 
-using SavedTickKnownIssueTest = SavedTickOnFiveNodesTest;
-
-TEST_F(SavedTickKnownIssueTest, ResultIsKnownToBeCompleteAfterAPowerLoss) {
+// Limit A10 of docs/failure-model.md.
+TEST_F(SavedTickOnFiveNodesTest, ResultAfterAPowerLossHasEverySavedEventButCannotProveIt) {
   restart_cluster_after_power_loss();
   cluster->run_for(30s);
   const auto result = call<MatchResult>(GetResultRequest{"m"});
   ASSERT_THAT(result.missing_nodes, testing::IsEmpty());
-  expect_known_failure([&] { EXPECT_FALSE(result.may_lack_events); });
+  EXPECT_TRUE(result.may_lack_events);
+  EXPECT_EQ(result.missing_event_count, 0U);
+  EXPECT_GE(find_last_saved_event(0), player->get_events().back().sequence);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // What the nodes restore, and what they confirm, right after the store has lost its rows.
 #include "node/upload_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -86,24 +87,39 @@ TEST_F(StoreLossTest, RowAloneDoesNotConfirmACreation) {
 }
 
 // The restored row owns the id again, so a request must name the later incarnation.
-TEST_F(StoreLossTest, MatchThatReusedAPrunedIdIsReadableByItsIncarnationAfterARestore) {
-  start_cluster({.cluster = {.node_count = 4}, .outbox_retention = 1min});
-  create_match("m");
-  end_match();
-  call<std::monostate>(AcknowledgeResultRequest{"m"});
-  const Bytes backup = create_backup();
-  cluster->run_for(90s);
-  ASSERT_EQ(get_store_data().execute(StorePrune{1min})->match_count, 1U);
-  play_match_on_cluster();
-  end_match();
-  get_store_data().restore_backup(backup);
-  restart_cluster_after_power_loss();
-  cluster->run_for(5s);
+// The restored store has the pruned match "m", and `match` is the later one with that id.
+class ReusedIdTest : public StoreLossTest {
+ protected:
+  void SetUp() override {
+    start_cluster({.cluster = {.node_count = 4}, .outbox_retention = 1min});
+    create_match("m");
+    end_match();
+    call<std::monostate>(AcknowledgeResultRequest{"m"});
+    const Bytes backup = create_backup();
+    cluster->run_for(90s);
+    ASSERT_EQ(get_store_data().execute(StorePrune{1min})->match_count, 1U);
+    play_match_on_cluster();
+    end_match();
+    get_store_data().restore_backup(backup);
+    restart_cluster_after_power_loss();
+    cluster->run_for(5s);
+  }
+};
+
+TEST_F(ReusedIdTest, MatchThatReusedAPrunedIdIsReadableByItsIncarnationAfterARestore) {
   EXPECT_EQ(call<MatchResult>(GetResultRequest{"m", match.incarnation}).phase, MatchPhase::kEnded);
   const auto page = call<EventPage>(ReadEventsRequest{
       .match_id = "m", .first_sequence = live_events.size(), .incarnation = match.incarnation});
   ASSERT_FALSE(page.events.empty());
   EXPECT_EQ(page.events.front().event, live_events.back());
+}
+
+using ReusedIdKnownIssueTest = ReusedIdTest;
+
+TEST_F(ReusedIdKnownIssueTest, IdNamesTheLaterMatchAfterARestore) {
+  cluster->run_for(20s);
+  const Incarnation incarnation = call<MatchStatus>(GetMatchRequest{"m"}).summary.incarnation;
+  expect_known_failure([&] { EXPECT_EQ(incarnation, match.incarnation); });
 }
 
 TEST_F(StoreLossTest, UndeletableFileDoesNotReserveAPrunedId) {

@@ -324,6 +324,21 @@ TEST_F(DirectorTest, AbortAfterTwoLostReplicasPassesAndExemptsItsClients) {
   EXPECT_THAT(finish_run().failures, IsEmpty());
 }
 
+TEST_F(DirectorTest, PartitionOfAMajorityExplainsAnAbortOnlyIfItIsLong) {
+  for (const int duration_s : {5, 11}) {
+    now = kStartTime;
+    commands.clear();
+    start_run(kKillPrimary, {"duration_s=20", "cluster.standby_count=1", "fault.action=partition",
+                             "fault.target=['standby', 'witness']",
+                             fmt::format("fault.duration_s={}", duration_s)});
+    run_until(12s);
+    report_event(1, NodeEventKind::kMatchAborted, "lost");
+
+    EXPECT_THAT(finish_run().failures,
+                Contains(HasSubstr("match-0 aborted")).Times(duration_s == 5 ? 1 : 0));
+  }
+}
+
 TEST_F(DirectorTest, AbortOfAMisdeclaredGameFailsEvenDuringADivergence) {
   for (const Duration divergence_time : {1000ms, 1900ms}) {
     now = kStartTime;

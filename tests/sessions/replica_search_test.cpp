@@ -42,7 +42,8 @@ TEST(ReplicaSearchTest, ClientWhoseReplicasWereAllReplacedResumesWithinTwoSecond
   EXPECT_LE(max_gap, 2s);
 }
 
-TEST(ReplicaSearchKnownIssueTest, ClientFindsItsMatchAfterEveryMachineThatItKnowsHasFailed) {
+// Limit A11 of docs/failure-model.md.
+TEST(ReplicaSearchTest, ClientTimesOutAndNeedsANewTokenAfterEveryMachineThatItKnowsHasFailed) {
   SessionCluster cluster(make_test_spec(), 1);
   cluster.step = 4ms;
   const SessionClient& client = cluster.join_client("alice");
@@ -50,7 +51,13 @@ TEST(ReplicaSearchKnownIssueTest, ClientFindsItsMatchAfterEveryMachineThatItKnow
   const Tick failure_tick = cluster.get_match().get_tick();
   cluster.run_for(kSessionTimeout + 1s);
   ASSERT_GT(cluster.get_match().get_tick(), failure_tick);
-  expect_known_failure([&] { EXPECT_TRUE(client.is_connected()); });
+  EXPECT_EQ(client.connection.get_disconnect_reason(), DisconnectReason::kTimedOut);
+  ConnectToken token = cluster.issue_token(cluster.make_claims("alice"));
+  token.addresses = {cluster.get_primary().get_address()};
+  const SessionClient& successor = cluster.add_client(token);
+  ASSERT_TRUE(cluster.run_until([&] { return successor.is_connected(); }, 1s));
+  EXPECT_EQ(successor.connection.get_admission()->player,
+            client.connection.get_admission()->player);
 }
 
 }  // namespace

@@ -163,8 +163,27 @@ TEST(SweepSeedTest, PlayResumesAfterATakeoverInAPartition) {
   expect_no_failure(read_open_fault("sweep_117712"), "", 1);
 }
 
+// Scenarios that once failed, and that now pass with each of the 12 seeds after their own too.
+class FormerFailureTest : public testing::TestWithParam<const char*> {};
+
+TEST_P(FormerFailureTest, KeepsEveryPromise) {
+  expect_no_failure(read_open_fault(GetParam()), "", 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, FormerFailureTest,
+                         testing::Values("sweep_2000534", "sweep_304009", "sweep_310439",
+                                         "sweep_330512", "sweep_542201", "sweep_544225",
+                                         "sweep_553796", "sweep_563768", "sweep_8000834",
+                                         "sweep_881001499", "sweep_881003474", "sweep_881016859",
+                                         "sweep_881019090", "sweep_9019465", "sweep_9035577",
+                                         "sweep_9046965", "sweep_9064655", "sweep_9067730",
+                                         "sweep_9077891", "sweep_9077911", "sweep_9089442",
+                                         "sweep_9091874", "sweep_9097695", "throttled_primary",
+                                         "throttled_primary_after_crash"),
+                         [](const auto& test) { return test.param; });
+
 TEST(LossyPathTest, LargeFramesCrossALongAndLossyPath) {
-  expect_no_failure(read_open_fault("large_frames_on_lossy_path"), kLateResume, 3);
+  expect_no_failure(read_open_fault("large_frames_on_lossy_path"), "", 10);
 }
 
 // Its proposal to four voters can take seconds.

@@ -7,8 +7,11 @@ namespace {
 
 using Members = std::span<const PlacedReplica>;  // From the primary on.
 
-bool is_partition(const Fault& fault, const Scenario& /*scenario*/) {
-  return fault.action == FaultAction::kPartition || fault.action == FaultAction::kPartitionPeers;
+// Voters abort a match after 10 s of silence, which can begin shortly before the partition.
+bool is_long_partition(const Fault& fault, const Scenario& /*scenario*/) {
+  return (fault.action == FaultAction::kPartition ||
+          fault.action == FaultAction::kPartitionPeers) &&
+         (fault.duration_s == 0 || fault.duration_s >= 9);
 }
 
 bool ends_process(const Fault& fault, const Scenario& /*scenario*/) {
@@ -189,7 +192,7 @@ bool was_majority_killed_or_partitioned(const RunState& state, const TrackedMatc
   return holds_for_any_voters(state, match, interval,
                               [&](const ObservedVoters& observed, const TimeInterval& part) {
                                 return has_lost_quorum(state, observed, part, ends_process) ||
-                                       has_lost_quorum(state, observed, part, is_partition);
+                                       has_lost_quorum(state, observed, part, is_long_partition);
                               });
 }
 
