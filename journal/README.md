@@ -99,6 +99,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The lists of deleted and ported tests, and their review](test-changes/review.md)
 - [The review of the changed tests of the codec, pacing and frames](test-changes/codec-and-pacing.md)
 - [The checks of acknowledged inputs](test-changes/input-acknowledgements.md)
+- [Waivers, skipped tests and reclassified bugs](test-changes/waivers.md)
+- [Figures of earlier releases](figures-of-earlier-releases.md)
 - [One saved tick for a finished match](saved-tick.md)
 - [Round trips and timeouts of store requests](store-round-trips.md)
 - [What a batch of reports waits for](store-locks.md)
