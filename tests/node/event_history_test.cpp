@@ -15,7 +15,7 @@ class EventHistoryTest : public ArchiveTest {
  protected:
   // Node 0 holds no replica, and serves the requests.
   void create_storm_match(int standby_count = 2) {
-    start_cluster({.cluster = {.node_count = 7}, .journal = journal_options});
+    start_cluster({.cluster = cluster_section, .journal = journal_options});
     cluster->get_node(0).set_conditions({.fails_game_load = true});
     MatchSpec spec = make_test_spec("m");
     spec.allows_fault_injection = true;
@@ -120,8 +120,30 @@ class EventHistoryTest : public ArchiveTest {
     return names;
   }
 
+  ClusterSection cluster_section{.node_count = 7};
   JournalOptions journal_options;
 };
+
+// The parameter is the percentage of datagrams that are lost between machines.
+class DistantHistoryTest : public EventHistoryTest, public testing::WithParamInterface<double> {};
+
+INSTANTIATE_TEST_SUITE_P(Losses, DistantHistoryTest, testing::Values(0, 1));
+
+// With one batch for each round trip, the copy takes 15 s without loss, and 18 s with it.
+TEST_P(DistantHistoryTest, DrainCopiesALargeHistoryInSeveralBatchesPerRoundTrip) {
+  cluster_section.link_rtt_ms = 20;
+  cluster_section.link_loss_percent = GetParam();
+  create_storm_match(/*standby_count=*/1);
+  emit_storms(8 * kStormCount);
+  cluster->run_for(3s);
+  live_events = read_saved_events();
+  SimulatedNode& standby = find_node(match.standbys.at(0));
+  standby.start_drain();
+  ASSERT_TRUE(wait_for_replacement(match.standbys.at(0), GetParam() == 0 ? 5s : 12s));
+  find_node(match.primary).kill();
+  cluster->run_for(2s);
+  expect_complete_history();
+}
 
 TEST_F(EventHistoryTest, EventsOutliveAllOriginalReplicasAndSeedsStaySmall) {
   play_long_match();

@@ -2,6 +2,8 @@
 // other members or from the outbox files of former ones.
 #pragma once
 
+#include <map>
+
 #include "node/outbox/outbox_messages.h"
 #include "node/replica/replica_events.h"
 #include "node/replica/replica_journal.h"
@@ -41,10 +43,24 @@ class HistoryFetcher {
   void add_archive_source(const WorkerEndpoint& worker);
 
  private:
+  struct Request {
+    SequenceInterval events;
+    TimePoint send_time;
+    std::uint64_t number = 0;
+  };
+
+  [[nodiscard]] bool is_pipelined() const { return window_size_ >= 2; }
+  [[nodiscard]] bool may_send_request() const;
+  // Schedules the next request, if any may be sent, for `time` or later.
   void schedule_request(TimePoint time);
   void send_request();
   void handle_failure(bool is_timeout, TimePoint send_time);
-  void handle_response(const Result<ReadHistoryRequest::Response>& response, TimePoint send_time);
+  void handle_response(const Result<ReadHistoryRequest::Response>& response,
+                       const Request& request);
+  void adapt_window(Duration response_time);
+  void reduce_window(double size);
+  // Appends those of `received_batches_` that continue the history.
+  void append_batches();
 
   WorkerContext& context_;
   ReplicaEvents& events_;
@@ -56,6 +72,20 @@ class HistoryFetcher {
   std::size_t source_index_ = 0;
   int failure_count_ = 0;  // Failed requests since the last batch.
   std::size_t batch_bytes_;
+  // The parts of the missing events that are neither requested nor received, as first and end.
+  std::map<EventSequence, EventSequence> unrequested_ranges_;
+  std::map<EventSequence, std::pair<EventLog, Bytes>> received_batches_;  // By their first event.
+  std::size_t pending_request_count_ = 0;
+  double window_size_ = 1;  // The limit of `pending_request_count_`.
+  // What a fast response adds to a window below 2. It falls each time that pipelining fails.
+  double probe_step_ = 1;
+  EventSequence batch_event_count_ = 1;  // The expected number of events in `batch_bytes_`.
+  Duration min_response_time_ = Duration::max();  // Since the last failure.
+  std::uint64_t last_request_number_ = 0;
+  // The last request before the last failure. Those up to it count as the same failure.
+  std::uint64_t failed_request_number_ = 0;
+  TimePoint next_request_time_ = TimePoint::min();  // The earliest.
+  bool is_request_scheduled_ = false;
   Duration timeout_;
   TimePoint report_time_;  // When the lack of progress is reported.
   // Callbacks hold a weak reference, because they may outlive this object.

@@ -1,0 +1,25 @@
+# A drain timed out because a new standby fetched one batch of older events per round trip
+
+**Found by** an independent, model-run test of the core, on real processes.
+
+**How it showed.** With 60 MiB of events and 20 ms between the machines, the drain of a primary's node exited with 3 after 30 s, in three runs of three.
+
+**Cause.** The learner had one request for 32 KiB in progress, which gives 1.6 MB/s at that round trip.
+
+**Fix.** The learner requests several ranges of events at once, whose lengths it estimates from the last response. The window grows while responses stay
+within 1.5 times the fastest one plus 4 ms, and stays 1 below a round trip of 2 ms.
+
+| Variant | That drain on real processes (one run each, on a loaded machine) |
+| --- | --- |
+| Received batches count towards the window, and a refusal resets it | 18.7 to 20.9 s (three runs) |
+| They do not count, and the source accepts 16 pending reads instead of 4 | 8.5 s, but two tests of slow disks failed |
+| They do not count, and a refusal reduces the window by a quarter (chosen) | 11.8 s |
+
+A slow disk looks like a long round trip until the window is 2. So each failure of that step makes the next one four times as rare.
+
+**Cost.** A response ends with a page of the source's spool, so the pipelined fetch needs about twice as many requests. A learner buffers up to 2 MiB.
+
+**What remains.** At that rate, a history near the limit of 256 MiB still needs more than the default `drain_timeout_s` (extrapolated). Loss halves the gain: with 1%,
+the simulated copy took 9 s instead of 18 s. The copy of an archive file between two draining nodes still has one request in progress.
+
+**Test.** `DistantHistoryTest`, which fails with a window of 1.
