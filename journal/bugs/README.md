@@ -343,7 +343,7 @@
 - [A result was read slowly from a distant store](slow-read-of-distant-result.md)
 - [A token from after a kick by the game counted as revoked](token-after-kick-by-game.md)
 - [The deletion check reported events that the store had](deletion-check-unserved-events.md)
-- [A pruned unresolved match stays unresolved after a restore (open)](restored-row-without-voters.md)
+- [A pruned unresolved match stayed unresolved after a restore](restored-row-without-voters.md)
 - [An aborted match showed a lower term than before (no bug)](aborted-record-with-earlier-term.md)
 - [A backlog of large results was uploaded slowly, and stored 1.7 times](large-results-upload-twice.md)
 - [A request that raced a manual deletion missed recovery mode](request-races-deletion.md)
@@ -372,6 +372,7 @@
 - [A power loss of the cluster lost acknowledged inputs](acknowledged-input-lost-in-power-loss.md)
 - [A restore offered an acknowledged result again if its holders had restarted](acknowledgement-lost-in-restart.md)
 - [A restore offered a paid result again, without any event](empty-result-after-restore.md)
+- [A drain timed out because a new standby fetched one batch of older events per round trip](history-fetch-limited-by-round-trip.md)
 - [A restore lost the acknowledgement of an incomplete result](incomplete-acknowledgement-lost-in-restore.md)
 - [After a power loss, a drain failed until the backend had acknowledged](drain-after-power-loss.md)
 - [A drain took a running match's older events with it](drain-takes-older-events.md)

@@ -8,6 +8,7 @@
 #include "store/completion_feed.h"
 #include "store/id_transfer.h"
 #include "store/match_search.h"
+#include "store/prune_time.h"
 
 namespace tickwire {
 namespace {
@@ -27,7 +28,7 @@ bool has_newer_record(const MatchReport& report, const MatchRow& row) {
 }
 
 bool is_before_watermark(const MatchReport& report, WallTime prune_watermark) {
-  const WallTime time = std::max(report.creation_time, report.record.end_time);
+  const WallTime time = std::max(report.creation_time, get_prune_time(report.record));
   return report.activity != MatchActivity::kLive && time != WallTime() && time < prune_watermark;
 }
 

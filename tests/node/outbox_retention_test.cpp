@@ -245,7 +245,9 @@ TEST_F(OutboxRetentionTest, LogFromJustBeforeAnOutageDoesNotReviveAPrunedMatch) 
   primary.kill();
   cluster->run_for(20s);
   acknowledge_and_prune();
-  expect_no_match_after_restart(primary, /*kept_file_count=*/1);
+  // The standbys keep their files too, because the store never had the match's outcome.
+  expect_no_match_after_restart(primary, /*kept_file_count=*/3);
+  EXPECT_THAT(find_holders(), testing::SizeIs(3));
 }
 
 TEST_F(OutboxRetentionTest, FileThatTheStoreHasNeverConfirmedIsKeptAfterThePruning) {

@@ -49,24 +49,80 @@ TEST_F(OutcomeRecoveryTest, AbortAtARecordBeforeTheLastFailoverKeepsTheSavedEven
   EXPECT_GE(call<EventPage>(ReadEventsRequest{"m"}).events.size(), event_count);
 }
 
-using PrunedVotersKnownIssueTest = VotingTest;
-
-TEST_F(PrunedVotersKnownIssueTest, RestoredRowOfAPrunedUnresolvedMatchGetsAnOutcome) {
-  start_match(/*node_count=*/6);
-  apply_to_nodes(voters, &SimulatedNode::kill);
-  ASSERT_TRUE(wait_for_phase(MatchPhase::kUnresolved));
-  ASSERT_TRUE(
-      get_store_data().execute(StoreAcknowledge{.match_id = "m", .is_unresolved = true}).is_ok());
-  cluster->run_for(90s);
-  const Bytes backup = create_backup();
-  ASSERT_EQ(get_store_data().execute(StorePrune{1min})->match_count, 1U);
-  for (const VoterEndpoint& voter : voters) {
-    get_node(voter).restart();
-    cluster->run_for(10s);
+class PrunedVotersTest : public VotingTest {
+ protected:
+  // Returns a backup from before the prune. The voters' nodes are down.
+  Bytes prune_unresolved_match() {
+    start_match(/*node_count=*/6);
+    apply_to_nodes(voters, &SimulatedNode::kill);
+    EXPECT_TRUE(wait_for_phase(MatchPhase::kUnresolved));
+    EXPECT_TRUE(
+        get_store_data().execute(StoreAcknowledge{.match_id = "m", .is_unresolved = true}).is_ok());
+    cluster->run_for(90s);
+    Bytes backup = create_backup();
+    EXPECT_EQ(get_store_data().execute(StorePrune{1min})->match_count, 1U);
+    return backup;
   }
-  ASSERT_FALSE(get_store_data().execute(StoreGetMatch{"m"})->match);
+
+  void restart_voters(Duration interval) {
+    for (const VoterEndpoint& voter : voters) {
+      get_node(voter).restart();
+      cluster->run_for(interval);
+    }
+  }
+};
+
+TEST_F(PrunedVotersTest, RestoredRowOfAPrunedUnresolvedMatchGetsAnOutcome) {
+  const Bytes backup = prune_unresolved_match();
+  restart_voters(10s);
+  ASSERT_FALSE(has_record());
   get_store_data().restore_backup(backup);
-  expect_known_failure([&] { EXPECT_TRUE(wait_for_phase(MatchPhase::kAborted)); });
+  EXPECT_TRUE(wait_for_phase(MatchPhase::kAborted));
+}
+
+TEST_F(PrunedVotersTest, OutcomeOfAPrunedMatchCreatesNoRowAndTakesNoId) {
+  prune_unresolved_match();
+  restart_voters(0s);
+  cluster->run_for(20s);
+  restart_cluster_after_power_loss();
+  cluster->run_for(20s);
+  ASSERT_FALSE(has_record());
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    EXPECT_EQ(get_error(GetMatchRequest{"m"}, index).get_code(), StatusCode::kNotFound);
+  }
+  const Incarnation incarnation =
+      call<MatchStatus>(CreateMatchRequest{make_test_spec("m")}).summary.incarnation;
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, index).summary.incarnation, incarnation);
+  }
+}
+
+// With one voter's node still down, the others keep a record that is not final.
+TEST_F(PrunedVotersTest, KeptVotersDoNotHideALaterMatchWithTheId) {
+  prune_unresolved_match();
+  voters.pop_back();
+  restart_voters(10s);
+  const int node_index = get_node_index(voters.front());
+  EXPECT_EQ(get_error(GetMatchRequest{"m"}, node_index).get_code(), StatusCode::kNotFound);
+  const Incarnation incarnation =
+      call<MatchStatus>(CreateMatchRequest{make_test_spec("m")}, node_index).summary.incarnation;
+  for (const VoterEndpoint& voter : voters) {
+    EXPECT_TRUE(get_error(SendCommandRequest{"m", "emit"}, get_node_index(voter)).is_ok());
+    EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, get_node_index(voter)).summary.incarnation,
+              incarnation);
+  }
+}
+
+TEST_F(PrunedVotersTest, KeptVotersDoNotAnswerForTheIdWhileTheStoreIsDown) {
+  prune_unresolved_match();
+  restart_voters(10s);
+  const int node_index = find_uninvolved_node(match);
+  const Incarnation incarnation =
+      call<MatchStatus>(CreateMatchRequest{make_test_spec("m")}, node_index).summary.incarnation;
+  set_all_conditions({.blocks_store = true});
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, index).summary.incarnation, incarnation);
+  }
 }
 
 TEST_F(OutcomeRecoveryTest, NeedsNoStore) {

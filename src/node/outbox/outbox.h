@@ -65,6 +65,7 @@ class Outbox {
     bool has_outcome_file = false;
     bool is_being_deleted = false;  // A new acknowledgement file would outlive the entry.
     bool is_reported = false;
+    bool was_pruned = false;  // A receipt has said so.
     // These two are from the last receipt.
     bool has_row = false;
     bool owns_id = true;

@@ -12,17 +12,18 @@ constexpr Duration kVerificationInterval = 1h;
 
 }  // namespace
 
+// The voters stay too, because a restore of the store can bring back a row without an outcome.
 void Outbox::keep_files(Entry& entry, bool is_pruned) {
   unconfirmed_.erase(entry.get_incarnation());
   pending_.insert(entry.get_incarnation());
   if (is_pruned) {
-    registry_.release_match(entry.get_incarnation());
-    if (entry.report_interval == 0s) {
-      report_event(NodeEventKind::kArchiveError, entry.record.match_id,
-                   fmt::format("{} is older than the store's prune watermark, and was never "
-                               "confirmed; the node keeps it, and does not upload it",
-                               entry.files.front().get_name()));
-    }
+    registry_.hide_match(entry.get_incarnation());
+  }
+  if (is_pruned && !std::exchange(entry.was_pruned, true)) {
+    report_event(NodeEventKind::kArchiveError, entry.record.match_id,
+                 fmt::format("{} is older than the store's prune watermark, and was never "
+                             "confirmed; the node keeps it, and does not upload it",
+                             entry.files.front().get_name()));
   }
   finish_step(entry, advance_report_interval(entry));
 }

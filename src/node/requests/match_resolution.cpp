@@ -1,6 +1,7 @@
 #include "node/requests/match_resolution.h"
 
 #include "match/match_id.h"
+#include "store/prune_time.h"
 
 namespace tickwire {
 namespace {
@@ -131,13 +132,13 @@ class Resolution : public std::enable_shared_from_this<Resolution> {
     }
     const auto cached = locator_.find_cached_record(key_.match_id, key_.incarnation);
     if (cached && cached->config.is_final()) {
-      return cached->config.end_time < lookup_->prune_watermark;
+      return get_prune_time(cached->config) < lookup_->prune_watermark;
     }
     if (!located_) {
       return !cached && is_creation_;
     }
     return located_->state == LocatedState::kFinished
-               ? located_->record.config.end_time < lookup_->prune_watermark
+               ? get_prune_time(located_->record.config) < lookup_->prune_watermark
                : located_->state != LocatedState::kRunning;
   }
 

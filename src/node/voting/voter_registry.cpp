@@ -33,6 +33,12 @@ void VoterRegistry::release_match(Incarnation incarnation) {
   }
 }
 
+void VoterRegistry::hide_match(Incarnation incarnation) {
+  if (const auto match = matches_.find(incarnation); match != matches_.end()) {
+    match_ids_.erase({match->second.record.match_id, incarnation});
+  }
+}
+
 void VoterRegistry::add_record(const PublishedRecord& record) {
   update_match({.record = record});
   context_.messages.broadcast_to_workers(AdoptRecord{{record.config, record.revision}});
@@ -64,8 +70,11 @@ void VoterRegistry::handle_update(const VoterUpdate& update) {
 }
 
 void VoterRegistry::update_match(const VoterUpdate& update) {
-  LocalMatch& match = matches_[update.record.config.incarnation];
-  match_ids_.emplace(update.record.match_id, update.record.config.incarnation);
+  const auto [position, is_new] = matches_.try_emplace(update.record.config.incarnation);
+  LocalMatch& match = position->second;
+  if (is_new) {
+    match_ids_.emplace(update.record.match_id, update.record.config.incarnation);
+  }
   const bool is_newer = update.record.supersedes(match.record);
   if (is_newer) {
     match.record = update.record;

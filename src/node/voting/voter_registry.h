@@ -39,6 +39,8 @@ class VoterRegistry {
   // Call when the store holds the match's final record, or has pruned the match. Removes the match
   // from `get_matches`, and deletes its voters and their journal entries.
   void release_match(Incarnation incarnation);
+  // For a pruned match, whose id may be reused. Its voters stay, but `find_match` omits it.
+  void hide_match(Incarnation incarnation);
 
   // Adds the match, or updates its record. The node's voters adopt `record`.
   void add_record(const PublishedRecord& record);
@@ -53,7 +55,7 @@ class VoterRegistry {
   ServiceContext& context_;
   std::optional<VotersLoaded> loaded_voters_;
   std::map<Incarnation, LocalMatch> matches_;
-  std::set<std::pair<std::string, Incarnation>> match_ids_;  // Of `matches_`.
+  std::set<std::pair<std::string, Incarnation>> match_ids_;  // Of `matches_`, unless hidden.
   std::map<VoterId, Peer> voter_workers_;
   std::vector<Callback<const LocalMatch&>> listeners_;
   std::function<FindMatchResponse(Incarnation)> find_released_match_;
