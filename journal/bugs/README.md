@@ -390,3 +390,4 @@
 - [A waiting read of events took twice its time limit](shared-read-exceeds-time-limit.md)
 - [A node stayed deregistered after a reload of the right keys](reloaded-node-stays-deregistered.md)
 - [On a busy worker, a tick that awaited another thread counted as a crash](job-thread-wait-counts-as-hang.md)
+- [A read error at one start deleted the voters' entries for good](read-error-deletes-voter-entries.md)

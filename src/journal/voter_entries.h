@@ -11,7 +11,8 @@ namespace tickwire {
 
 class VoterEntries {
  public:
-  // Omits every entry that a damaged or unreadable record may have superseded.
+  // Omits every entry that a damaged or unreadable record may have superseded. After a read error,
+  // the snapshots name the unread segment, and each later start tries again to add its entries.
   static VoterEntries read_entries(const FileSystem& files, std::span<const SegmentFile> segments);
 
   // Applies a synced record of segment `index`. Ignores the records of replicas.
@@ -24,8 +25,13 @@ class VoterEntries {
   [[nodiscard]] SegmentIndex get_segment_index() const { return segment_index_; }
 
  private:
+  // Reads the last of `segments` that has records, but not the unread segment that it may name.
+  static VoterEntries read_last_segment(const FileSystem& files,
+                                        std::span<const SegmentFile> segments);
+
   std::map<ReplicaId, Bytes> entries_;
   SegmentIndex segment_index_ = 0;
+  SegmentIndex unread_index_ = 0;  // The last segment of a start that had a read error, or 0.
 };
 
 }  // namespace tickwire

@@ -79,6 +79,35 @@ TEST_F(VoterEntriesTest, CorruptSegmentHeaderDoesNotExposeAnOlderEntry) {
   EXPECT_EQ(restart_writer(), Entries());
 }
 
+TEST_F(VoterEntriesTest, EntriesReturnWhenTheirSegmentIsReadableAgain) {
+  ASSERT_TRUE(commit_entry(1, "old"));
+  writer->close_segment();
+  ASSERT_TRUE(commit_entry(1, "new"));
+  disk.set_unreadable_file(make_segment_name(writer->get_segments().back().index));
+  EXPECT_EQ(restart_writer(), Entries());
+  ASSERT_TRUE(commit_entry(2, "second run"));
+  EXPECT_EQ(restart_writer(), (Entries{{2, "second run"}}));
+  disk.set_unreadable_file(make_segment_name(writer->get_segments().back().index));
+  EXPECT_EQ(restart_writer(), Entries());
+  ASSERT_TRUE(commit_entry(3, "fourth run"));
+
+  disk.set_unreadable_file("");
+  EXPECT_EQ(restart_writer(), (Entries{{1, "new"}, {2, "second run"}, {3, "fourth run"}}));
+  ASSERT_TRUE(commit_entry(1, "") && commit_entry(2, "changed"));
+  EXPECT_EQ(restart_writer(), (Entries{{2, "changed"}, {3, "fourth run"}}));
+}
+
+TEST_F(VoterEntriesTest, DeletionOfAnUnreadableSegmentDoesNotExposeAnOlderEntry) {
+  ASSERT_TRUE(commit_entry(1, "old"));
+  writer->close_segment();
+  ASSERT_TRUE(commit_entry(1, "new"));
+  const std::string name = make_segment_name(writer->get_segments().back().index);
+  disk.set_unreadable_file(name);
+  EXPECT_EQ(restart_writer(), Entries());
+  ASSERT_TRUE(disk.remove_file(name).is_ok());
+  EXPECT_EQ(restart_writer(), Entries());
+}
+
 TEST_F(VoterEntriesTest, EntriesOutliveRestartsWithoutRoomForTheSnapshot) {
   const std::string entry(1000, 'x');
   ASSERT_TRUE(commit_entry(1, entry));
