@@ -99,26 +99,42 @@ class SqliteStoreTest : public StoreTest {
   const StoreOptions options{"sqlite:" + (get_path() / "store").string()};
 };
 
-TEST_F(SqliteStoreTest, RequestsOfTheNodeAndOfTheBackendTakeTurns) {
-  std::promise<void> submission;
-  std::promise<void> completion;
-  std::string order;  // SQLite has one connection, and so one thread.
-  StoreClient client(options);
-  client.submit(
-      StoreListNodes(), [&](const auto& /*response*/) { submission.get_future().wait(); }, 1h);
-  for (const char kind : std::string("bbbbnn")) {
+class RequestOrderTest : public SqliteStoreTest {
+ protected:
+  // Queues a lookup for each 'b' in `kinds`, a report for each 'n' and a read of events for each
+  // 'e'. Returns the kinds in the order of their execution.
+  std::string execute_queue(const std::string& kinds) {
+    const std::map<char, StoreRequest> requests{{'b', StoreGetMatch{"m"}},
+                                                {'n', StoreReportMatches{{{"m", 1, running}}}},
+                                                {'e', StoreReadEvents{"m"}}};
+    std::promise<void> submission;
+    std::promise<void> completion;
+    std::string order;  // SQLite has one connection, and so one thread.
+    StoreClient client(options);
     client.submit(
-        kind == 'b' ? StoreRequest(StoreGetMatch{"m"}) : StoreReportMatches{{{"m", 1, running}}},
-        [&, kind](const auto& /*response*/) {
-          if (order += kind; order.size() == 6) {
-            completion.set_value();
-          }
-        },
-        1h);
+        StoreListNodes(), [&](const auto& /*response*/) { submission.get_future().wait(); }, 1h);
+    for (const char kind : kinds) {
+      client.submit(
+          requests.at(kind),
+          [&, kind](const auto& /*response*/) {
+            if (order += kind; order.size() == kinds.size()) {
+              completion.set_value();
+            }
+          },
+          1h);
+    }
+    submission.set_value();
+    completion.get_future().wait();
+    return order;
   }
-  submission.set_value();
-  completion.get_future().wait();
-  EXPECT_EQ(order, "bnbnbb");
+};
+
+TEST_F(RequestOrderTest, RequestsOfTheNodeAndOfTheBackendTakeTurns) {
+  EXPECT_EQ(execute_queue("bbbbnn"), "bnbnbb");
+}
+
+TEST_F(RequestOrderTest, SecondRequestOfAnOperationPrecedesTheLookups) {
+  EXPECT_EQ(execute_queue("bbeenn"), "enenbb");
 }
 
 TEST_F(SqliteStoreTest, MatchesThatWereDeletedWithoutForeignKeysCanBeReportedAgain) {

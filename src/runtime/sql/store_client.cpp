@@ -25,6 +25,14 @@ bool is_node_request(const StoreRequest& request) {
          std::holds_alternative<StoreFinishReconciliation>(request);
 }
 
+// Each of these follows the lookup of its match. If it expired behind the lookups of other
+// operations, its own would be repeated, and an overloaded node would run little but lookups.
+bool is_continuation(const StoreRequest& request) {
+  return std::holds_alternative<StoreReadEvents>(request) ||
+         std::holds_alternative<StoreRecordRead>(request) ||
+         std::holds_alternative<StoreAcknowledge>(request);
+}
+
 }  // namespace
 
 class StoreClient::Implementation {
@@ -124,11 +132,13 @@ class StoreClient::Implementation {
     }
     // A request of the node skips the queue, but takes at most one connection and every second
     // turn in that way. So neither kind starves the other.
-    auto position = queue_.begin();
-    if (!was_node_request_ && node_request_count_ == 0) {
-      position = std::ranges::find_if(queue_, is_node_request, &Task::request);
-      position = position == queue_.end() ? queue_.begin() : position;
+    auto position = !was_node_request_ && node_request_count_ == 0
+                        ? std::ranges::find_if(queue_, is_node_request, &Task::request)
+                        : queue_.end();
+    if (position == queue_.end()) {
+      position = std::ranges::find_if(queue_, is_continuation, &Task::request);
     }
+    position = position == queue_.end() ? queue_.begin() : position;
     Task task = std::move(*position);
     queue_.erase(position);
     was_node_request_ = is_node_request(task.request);
