@@ -1,5 +1,7 @@
 // Nodes whose store.url names the store of another cluster with the same cluster name.
+#include "node/directory/node_list_file.h"
 #include "node/result_fixture.h"
+#include "store/store_id_file.h"
 
 namespace tickwire::test {
 namespace {
@@ -69,6 +71,18 @@ TEST_P(WrongStoreTest, ResultIsNeitherDeletedNorGivenToTheOtherCluster) {
   call<std::monostate>(AcknowledgeResultRequest{"m"});
   cluster->run_for(2 * kOptions.outbox_retention);
   EXPECT_THAT(find_holders(), IsEmpty());
+}
+
+TEST_P(WrongStoreTest, NodeThatIsMovedToTheOtherStoreForgetsItsPeers) {
+  end_match();
+  stop_cluster();
+  MemoryFileSystem& disk = cluster->get_node(0).get_disk();
+  ASSERT_TRUE(disk.remove_file(get_store_id_file_name(*read_store_id_file(disk))).is_ok());
+  ASSERT_THAT(*read_node_list_file(disk), SizeIs(4));
+  cluster->get_store().set_all_member_states(StoreMemberState::kKilled);
+  cluster->get_node(0).restart();
+  cluster->run_for(1s);
+  EXPECT_THAT(call<WorkerPage>(ListWorkersRequest{}, 0).workers, SizeIs(1));
 }
 
 // As after a wrong change of the store's DNS record.

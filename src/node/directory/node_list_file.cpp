@@ -31,6 +31,14 @@ Status write_node_list_file(ArchiveStore& archive, const NodeList& list) {
   return archive.replace_file(kNodeListFileName, serialize(content));
 }
 
+Result<StoreId> load_store_binding(FileSystem& files) {
+  Result<StoreId> store_id = read_store_id_file(files);
+  if (store_id.is_ok() && *store_id == 0) {
+    std::ignore = files.remove_file(kNodeListFileName);  // Usually there is none.
+  }
+  return store_id;
+}
+
 Result<std::vector<NodeRecord>> read_node_list_file(const FileSystem& files) {
   Bytes bytes;
   for (Bytes chunk(kReadChunkBytes); chunk.size() == kReadChunkBytes;) {

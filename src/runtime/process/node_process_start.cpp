@@ -1,7 +1,7 @@
 // Starts the parts of a node.
+#include "node/directory/node_list_file.h"
 #include "runtime/process/api_server_options.h"
 #include "runtime/process/node_process.h"
-#include "store/store_id_file.h"
 
 namespace tickwire {
 namespace {
@@ -89,7 +89,7 @@ Status NodeProcess::start_replay_uploader(SegmentIndex last_earlier_index) {
 }
 
 Status NodeProcess::start_store() {
-  const Result<StoreId> store_id = read_store_id_file(*journal_files_);
+  const Result<StoreId> store_id = load_store_binding(*journal_files_);
   TICKWIRE_RETURN_IF_ERROR(store_id);
   StoreOptions options = config_.store;
   options.store_id = *store_id;

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "store/store_id_file.h"
+#include "node/directory/node_list_file.h"
 
 namespace tickwire {
 namespace {
@@ -246,7 +246,7 @@ void SimulatedNode::deliver_local_message(std::size_t thread_index, LocalMessage
 
 void SimulatedNode::start_process() {
   const int worker_count = environment_.options.cluster.threads_per_node;
-  const Result<StoreId> store_id = read_store_id_file(*disk_);
+  const Result<StoreId> store_id = load_store_binding(*disk_);
   process_.store_id = std::make_shared<StoreId>(store_id.is_ok() ? *store_id : 0);
   process_.unwritten_store_id_files = *process_.store_id == 0 ? disk_.get() : nullptr;
   process_.journal = std::make_unique<SimulatedJournal>(
