@@ -391,3 +391,6 @@
 - [A node stayed deregistered after a reload of the right keys](reloaded-node-stays-deregistered.md)
 - [On a busy worker, a tick that awaited another thread counted as a crash](job-thread-wait-counts-as-hang.md)
 - [A read error at one start deleted the voters' entries for good](read-error-deletes-voter-entries.md)
+- [Creations that waited for the store blocked those with generated ids](registrations-take-capacity.md)
+- [A node that was moved to another cluster kept its former peers](moved-node-keeps-peers.md)
+- [Concurrent acknowledgements at one node starved each other](lookups-starve-acknowledgements.md)

@@ -74,6 +74,43 @@ TEST_P(FailedCreationTest, ErrorNamesTheStoreInTime) {
 
 INSTANTIATE_TEST_SUITE_P(LoadTimes, FailedCreationTest, testing::Values(0ms, 300ms, 1000ms));
 
+// The store still answers lookups, so each creation gets as far as its registration.
+TEST_F(StaleWriteTest, UnregisteredCreationsLeaveRoomForGeneratedIds) {
+  for (const bool is_calibrated : {false, true}) {
+    SCOPED_TRACE(is_calibrated);
+    start_cluster({.cluster = {.node_count = 3}});
+    for (int count = 0; is_calibrated && count < 3; ++count) {
+      create_match("");
+    }
+    cluster->run_for(5s);
+    std::set<Incarnation> registrations;
+    cluster->get_store().set_observer([&](const StoreRequest& request) {
+      if (const auto* const registration = std::get_if<StoreRegisterMatch>(&request)) {
+        registrations.insert(registration->record.incarnation);
+      }
+    });
+    cluster->get_store().get_data().set_full(true);
+    const auto request_chosen_ids = [&](int first_index) {
+      for (int index = first_index; index < first_index + 20; ++index) {
+        cluster->submit_request(
+            index % 3, CreateMatchRequest{make_test_spec(std::to_string(index))},
+            [](const ControlResponse& response) { EXPECT_FALSE(response.status.is_ok()); });
+        cluster->run_for(500ms);
+      }
+      cluster->run_for(5s);
+    };
+    request_chosen_ids(0);
+    const std::size_t first_count = registrations.size();
+    request_chosen_ids(20);
+    EXPECT_EQ(registrations.size(), first_count);
+    create_match("");
+
+    cluster->get_store().set_observer({});
+    cluster->get_store().get_data().set_full(false);
+    create_match("m");
+  }
+}
+
 TEST_F(StaleWriteTest, DelayedRequestsKeepAnAcknowledgement) {
   start_cluster();
   std::vector<StoreRequest> requests;

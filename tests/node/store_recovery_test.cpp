@@ -396,10 +396,14 @@ TEST_F(IsolatedCreationTest, ListHasAMatchOfAnOutageWhoseVotersAreSilent) {
   cluster->run_for(5s);
   cluster->get_store().set_all_member_states(StoreMemberState::kKilled);
   match = create_match("");
-  const int listing_index = find_uninvolved_node(match);
-  ASSERT_EQ(match.standbys.size(), 2U);
-  for (const ReplicaEndpoint& member : {match.primary, match.standbys[0], match.standbys[1]}) {
-    get_node(member).set_conditions({.is_paused = true});
+  std::set<std::string> voter_nodes;
+  for (const VoterEndpoint& voter : cluster->get_record(match.match_id).config.list_voters()) {
+    cluster->find_node(voter.worker.node).set_conditions({.is_paused = true});
+    voter_nodes.insert(voter.worker.node);
+  }
+  int listing_index = 39;
+  while (voter_nodes.contains(SimulatedNode::make_name(listing_index))) {
+    --listing_index;
   }
   cluster->get_store().set_interceptor([&](int node_index, const StoreRequest& /*request*/) {
     return StoreRequestFault{.drops_request = node_index != listing_index};

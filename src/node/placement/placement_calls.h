@@ -64,7 +64,7 @@ struct HostReplicaResponse {
     kDeclined,      // The worker is not eligible now.
     kLoading,       // The creation waits for a game to load. Repeat the request for its outcome.
     kLoadFailed,    // The game failed to load on this node, with `status`.
-    kRegistering,   // The store has not confirmed the id for seconds. The creation continues.
+    kRegistering,   // The store has not confirmed this id or an earlier one for seconds.
   };
 
   Outcome outcome = Outcome::kDeclined;

@@ -28,7 +28,7 @@ struct PlacementResult {
     kUnknownBuild,  // No listed node hosts the build. `status` names those that run.
     // `replica.worker` has not answered, or is still loading. It may still create the match.
     kUnknown,
-    kRegistering,  // `replica.worker` creates the match as soon as the store confirms its id.
+    kRegistering,  // `replica.worker` may create the match as soon as the store confirms its id.
   };
 
   Outcome outcome = Outcome::kRefused;

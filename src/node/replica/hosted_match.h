@@ -94,6 +94,9 @@ class HostedMatch final : private WorkerReplicaHost {
   }
   // True for a primary, and while the match is being created.
   [[nodiscard]] bool is_primary() const;
+  [[nodiscard]] bool is_registration_overdue() const {
+    return creation_ && creation_->is_registration_overdue();
+  }
   [[nodiscard]] bool is_standby_with_all_clients() const;
   // False once the match is over or goes on without this replica.
   [[nodiscard]] bool is_active() const;

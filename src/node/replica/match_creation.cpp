@@ -61,6 +61,9 @@ void MatchCreation::add_callback(Callback<HostReplicaResponse> callback) {
 bool MatchCreation::poll_outcome(bool is_record_durable) {
   Replica& replica = context_.replica;
   if (replica.get_role() == ReplicaRole::kCreating) {
+    if (!registration_time_ && replica.is_registering()) {
+      registration_time_ = context_.get_now();
+    }
     return false;
   }
   if (replica.get_role() == ReplicaRole::kPrimary) {
@@ -88,6 +91,11 @@ bool MatchCreation::poll_outcome(bool is_record_durable) {
                       .status = replica.get_discard_reason()});
   }
   return true;
+}
+
+bool MatchCreation::is_registration_overdue() const {
+  return registration_time_ && context_.replica.is_registering() &&
+         context_.get_now() >= *registration_time_ + kRegistrationReportDelay;
 }
 
 void MatchCreation::answer_callbacks(const HostReplicaResponse& response) {

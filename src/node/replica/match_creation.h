@@ -19,6 +19,8 @@ class MatchCreation {
   // `is_record_durable` is true once the disk of the replica's voter has a record.
   bool poll_outcome(bool is_record_durable);
   [[nodiscard]] bool has_match_started() const { return start_time_.has_value(); }
+  // True if the store has not confirmed the id within kRegistrationReportDelay.
+  [[nodiscard]] bool is_registration_overdue() const;
 
  private:
   void answer_callbacks(const HostReplicaResponse& response);
@@ -26,7 +28,8 @@ class MatchCreation {
   const ReplicaContext& context_;
   std::function<TimePoint()> choose_start_time_;
   std::vector<Callback<HostReplicaResponse>> callbacks_;
-  std::optional<TimePoint> start_time_;  // When the replica became the primary.
+  std::optional<TimePoint> start_time_;         // When the replica became the primary.
+  std::optional<TimePoint> registration_time_;  // When the registration began.
   bool has_load_failed_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "match/match_id.h"
 #include "node/worker/task_selector.h"
 #include "node/worker/tick_schedule.h"
 
@@ -146,12 +147,20 @@ void MatchTable::host_after_calibration(const HostReplicaRequest& request,
                                         const Callback<HostReplicaResponse>& respond,
                                         TimePoint deadline) {
   const ReplicaDescription& replica = request.replica;
+  // A creation that waits for the store runs no tick, so it cannot calibrate the model.
+  const auto can_calibrate = [](const auto& match) {
+    return match->is_primary() && !match->is_registration_overdue();
+  };
   const bool lacks_calibration =
       !capacity_.get_cost_model().is_calibrated() &&
-      std::ranges::count_if(matches_, &HostedMatch::is_primary) >= kMaxUncalibratedPrimaryCount;
+      std::ranges::count_if(matches_, can_calibrate) >= kMaxUncalibratedPrimaryCount;
   if (HostedMatch* const creator = find_creator(replica)) {
     const bool is_same_request = creator->get_spec().identity.spec_hash == replica.spec_hash;
     await_creation(*creator, is_same_request ? respond : std::bind_front(request_retry, respond));
+  } else if (replica.is_primary && !is_generated_match_id(replica.spec.match_id) &&
+             std::ranges::any_of(matches_, &HostedMatch::is_registration_overdue)) {
+    // A registration is never cancelled, so further ones would take all of the capacity.
+    respond({.outcome = HostReplicaResponse::Outcome::kRegistering});
   } else if (!replica.is_primary || !lacks_calibration) {
     host_replica(request, respond);
   } else if (context_.get_now() >= deadline) {
