@@ -1,5 +1,4 @@
 #include "sessions/session_checks.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
