@@ -23,4 +23,4 @@ aborted by outcome recovery is now always refused. Its files stay on the nodes.
 **What remains.** A witness has no file. It forgets the match once a later prune moves the watermark past its return. If another voter is still down then, the match gets no
 outcome, like one with a lost disk.
 
-**Tests.** `PrunedVotersTest`.
+**Tests.** `PrunedVotersTest`, and `PrunedWitnessKnownIssueTest`, which is expected to fail. A scripted case on real processes broke before the fix, and holds with it.

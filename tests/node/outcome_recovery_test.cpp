@@ -52,8 +52,8 @@ TEST_F(OutcomeRecoveryTest, AbortAtARecordBeforeTheLastFailoverKeepsTheSavedEven
 class PrunedVotersTest : public VotingTest {
  protected:
   // Returns a backup from before the prune. The voters' nodes are down.
-  Bytes prune_unresolved_match() {
-    start_match(/*node_count=*/6);
+  Bytes prune_unresolved_match(int standby_count = 2) {
+    start_match(/*node_count=*/6, standby_count);
     apply_to_nodes(voters, &SimulatedNode::kill);
     EXPECT_TRUE(wait_for_phase(MatchPhase::kUnresolved));
     EXPECT_TRUE(
@@ -123,6 +123,20 @@ TEST_F(PrunedVotersTest, KeptVotersDoNotAnswerForTheIdWhileTheStoreIsDown) {
   for (int index = 0; index < cluster->get_node_count(); ++index) {
     EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, index).summary.incarnation, incarnation);
   }
+}
+
+using PrunedWitnessKnownIssueTest = PrunedVotersTest;
+
+TEST_F(PrunedWitnessKnownIssueTest, RestoredRowGetsAnOutcomeIfItsWitnessReturnedBeforeALaterPrune) {
+  const Bytes backup = prune_unresolved_match(/*standby_count=*/1);
+  get_node(voters.back()).restart();
+  voters.pop_back();
+  cluster->run_for(90s);
+  ASSERT_TRUE(get_store_data().execute(StorePrune{1min}).is_ok());
+  cluster->run_for(20s);
+  restart_voters(10s);
+  get_store_data().restore_backup(backup);
+  expect_known_failure([&] { EXPECT_TRUE(wait_for_phase(MatchPhase::kAborted)); });
 }
 
 TEST_F(OutcomeRecoveryTest, NeedsNoStore) {
