@@ -17,7 +17,17 @@ The quota then holds while the events fit in the last eighth, which is 2 GiB by 
 to just below the quota of 1,048,576. A match that is trimmed loses its early
 ticks up to an eighth sooner. A reserve of one half would cover more events, but halve the time for which a match can be replayed.
 
-**A reserve as large as the events** was considered and not built. It would need each worker to report its events' size to the journal's thread, and
-would hold only below half of the quota, near which every match would be trimmed continually. The test's events take three quarters.
+**A reserve as large as the events** was tried in a prototype, which passed `EventLog::get_total_bytes` to the writer through a global variable. These are simulated
+runs of 300 s with the test's set-up, a quota of 1,048,576 bytes, and the trims of all three replicas.
+
+| Events, as a part of the quota | Peak, bytes | Trims | Peak with the reserve | Trims with the reserve |
+| --- | --- | --- | --- | --- |
+| 2/8 | 1,106,795 | 6 | 1,048,445 | 81 |
+| 3/8 | 1,225,233 | 6 | 1,048,446 | 84 |
+| 4/8 | 1,390,696 | 12 | 1,177,815 | 84 |
+| 6/8, as in the test | 1,740,824 | 75 | 1,741,105 | 81 |
+
+It was not kept. It changes nothing for the test, and below half of the quota it trims continually to save at most 17%, so a match can be replayed for only
+10 s. The events' size in memory is over twice that in the journal, so an exact count would trim less often, but could not help from half of the quota on.
 
 **Tests.** `StorageQuotaTest`, and `StorageKnownIssueTest`, expected to fail.
