@@ -9,11 +9,11 @@
 **Fix.** The learner requests several ranges of events at once, whose lengths it estimates from the last response. The window grows while responses stay
 within 1.5 times the fastest one plus 4 ms, and stays 1 below a round trip of 2 ms.
 
-| Variant | That drain on real processes (one run each, on a loaded machine) |
+| Variant | That drain on real processes, on a loaded machine |
 | --- | --- |
 | Received batches count towards the window, and a refusal resets it | 18.7 to 20.9 s (three runs) |
-| They do not count, and the source accepts 16 pending reads instead of 4 | 8.5 s, but two tests of slow disks failed |
-| They do not count, and a refusal reduces the window by a quarter (chosen) | 11.8 s |
+| They do not count, and the source accepts 16 pending reads instead of 4 | 8.5 s (one run), but two tests of slow disks failed |
+| They do not count, and a refusal reduces the window by a quarter (chosen) | 9.2 to 17.1 s (three runs) |
 
 A slow disk looks like a long round trip until the window is 2. So each failure of that step makes the next one four times as rare.
 
