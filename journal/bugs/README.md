@@ -365,7 +365,7 @@
 - [One crash made a match with a large save slow for good](lost-process-counts-as-divergence.md)
 - [An instance was put to use before it had the match's level](instance-without-its-level.md)
 - [A standby waited 10 s for a peer that had been removed already](standby-misses-decided-record.md)
-- [A drain and a stalled match wait for each other (open)](drain-waits-for-stalled-match.md)
+- [A drain and a stalled match waited for each other](drain-waits-for-stalled-match.md)
 - [A standby behind a long queue stayed listed](standby-behind-a-queue.md)
 - [A slow machine got standbys because it was empty](empty-slow-machine-gets-standbys.md)
 - [A nearly full worker refused the standby that a takeover waited for](stalled-match-refused-a-standby.md)

@@ -1,14 +1,16 @@
-# A drain and a stalled match wait for each other (open)
+# A drain and a stalled match waited for each other
 
 **Found by** the simulator's sweep: 10 of 20,000 seeds, of which 70010811 is kept.
 
-**Symptom.** On two hosting machines, one node restarts and is drained before the match has a standby there again. The match does not resume, and the drain does not finish
+**Symptom.** On two hosting machines, one node restarts and is drained before the match has a standby there again. The match did not resume, and the drain did not finish
 before its timeout.
 
-**Cause.** The drained node has no replica, so its workers stop at once and refuse even an urgent standby. Its control plane then waits, because the match may
-need its vote or the result that it retains.
+**Cause.** The drained node had no replica, so its workers stopped at once and refused even an urgent standby. Its control plane then waited, because the match may
+need the vote on its disk.
 
-**Not fixed.** The workers would have to accept standbys again for as long as the control plane waits, which needs a new message and an order between the two stops.
-Such a match also waits if the drain succeeds, until the node is back.
+**Fix.** While a match requires its vote, the control plane reopens the stopped workers for the standbys of stalled matches (`WorkerReopening`). When no match
+does any more, it closes them and waits for a new `WorkerStopped` from each. So the node cannot exit with a standby that it has just accepted.
 
-**Test.** `DrainKnownIssueTest`, which is expected to fail.
+**Cost.** A drain that has waited for a vote takes one more check of 50 ms. A match that gets such a standby holds the drain until it ends or finds another machine, as with any draining node.
+
+**Tests.** `EmptyDrainingNodeTest`, and `SweepSeedTest.MatchResumesIfItsOnlyOtherMachineIsDrainedDuringATakeover`, which was an expected failure.

@@ -74,5 +74,41 @@ TEST_F(DrainingStandbyTest, DrainingNodeGetsNoStandbyThatAnotherNodeCanTake) {
   }
 }
 
+// On two machines, the standby's node restarts. Its workers are empty, so they stop at once, but
+// the match requires the vote on its disk.
+class EmptyDrainingNodeTest : public DrainingStandbyTest {
+ protected:
+  void restart_and_stop_standby_node(void (SimulatedNode::*start_stopping)()) {
+    start_cluster({.cluster = {.node_count = 2}});
+    match = create_match("m");
+    join_match({"m", "alice"});
+    cluster->run_for(2s);
+    draining_node = &get_node(match.standbys.at(0));
+    draining_node->kill();
+    cluster->run_for(500ms);
+    draining_node->restart();
+    (draining_node->*start_stopping)();
+  }
+
+  void expect_resume_and_exit_after_match_end() {
+    ASSERT_TRUE(wait_for_resume());
+    cluster->run_for(5s);
+    EXPECT_TRUE(wait_for_resume());
+    ASSERT_TRUE(draining_node->is_running());
+    EXPECT_TRUE(get_error(EndMatchRequest{"m"}).is_ok());
+    EXPECT_TRUE(cluster->run_until([&] { return !draining_node->is_running(); }, 10s));
+  }
+};
+
+TEST_F(EmptyDrainingNodeTest, DrainingNodeAcceptsStandbyOfMatchThatRequiresItsVote) {
+  restart_and_stop_standby_node(&SimulatedNode::start_drain);
+  expect_resume_and_exit_after_match_end();
+}
+
+TEST_F(EmptyDrainingNodeTest, CordonedNodeAcceptsStandbyOfMatchThatRequiresItsVote) {
+  restart_and_stop_standby_node(&SimulatedNode::start_cordon);
+  expect_resume_and_exit_after_match_end();
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -95,8 +95,8 @@ TEST(DivergenceKnownIssueTest, PlayResumesIfThePrimaryFailsWhileItsStandbysLoadA
   expect_known_scenario_failure(read_open_fault("sweep_9521567"), kLateResume, 20);
 }
 
-TEST(DrainKnownIssueTest, MatchResumesIfItsOnlyOtherMachineIsDrainedDuringATakeover) {
-  expect_known_scenario_failure(read_open_fault("sweep_70010811"), "neither ends nor aborts", 20);
+TEST(SweepSeedTest, MatchResumesIfItsOnlyOtherMachineIsDrainedDuringATakeover) {
+  expect_no_failure(read_open_fault("sweep_70010811"), "neither ends nor aborts", 20);
 }
 
 TEST(RecoveryModeKnownIssueTest, ChosenIdIsCreatedWhileANodeIsDownAfterALossOfRows) {

@@ -53,6 +53,7 @@ class ControlPlane::Implementation final : private PeerReceiver {
     }
     ++uncordon_count_;
     stopped_worker_count_ = 0;
+    are_workers_reopened_ = false;
     has_started_stopping_ = false;
     outbox.cancel_drain();
     directory.set_state(MembershipState::kActive);
@@ -105,9 +106,20 @@ class ControlPlane::Implementation final : private PeerReceiver {
  private:
   static constexpr Duration kStopCheckInterval = 50ms;
 
+  // A reopened worker counts as stopped only after its next WorkerStopped, so the node cannot exit
+  // with a standby that it has just accepted.
+  void update_worker_reopening() {
+    const bool has_required_vote = required_votes.count_matches() > 0;
+    if (std::exchange(are_workers_reopened_, has_required_vote) != has_required_vote) {
+      stopped_worker_count_ = 0;
+      context.messages.broadcast_to_workers(WorkerReopening{has_required_vote, uncordon_count_});
+    }
+  }
+
   void stop_when_empty() {
-    if (stopped_worker_count_ == context.options.worker_count) {
+    if (stopped_worker_count_ == context.options.worker_count || are_workers_reopened_) {
       required_votes.refresh_matches();
+      update_worker_reopening();
     }
     const bool can_stop = refuses_requests(context.get_now());
     if (can_stop) {
@@ -150,6 +162,7 @@ class ControlPlane::Implementation final : private PeerReceiver {
   std::size_t stopped_worker_count_ = 0;
   std::size_t uncordon_count_ = 0;
   bool has_started_stopping_ = false;
+  bool are_workers_reopened_ = false;
   bool is_draining_ = false;
   bool is_deregistering_ = false;
   // From the start of the deregistration. Later records come from other nodes, which report them.

@@ -17,6 +17,8 @@ class Worker::Implementation final : private PeerReceiver {
           location_callbacks_.extract(response.lookup_id)
               .mapped()(response.location, context.get_now());
         });
+    context.messages.subscribe<WorkerReopening>(
+        std::bind_front(&Implementation::handle_reopening, this));
   }
 
   // Runs `function` as one call from the driver at `now`.
@@ -82,9 +84,9 @@ class Worker::Implementation final : private PeerReceiver {
   }
 
   void update_hosting_policy() {
-    if (is_stopped || !is_disk_healthy) {
+    if ((is_stopped && !is_reopened_) || !is_disk_healthy) {
       matches.set_hosting_policy(HostingPolicy::kNone);
-    } else if (is_draining) {
+    } else if (is_draining || is_reopened_) {
       matches.set_hosting_policy(HostingPolicy::kStalledMatchesOnly);
     } else {
       matches.set_hosting_policy(is_cordoned ? HostingPolicy::kRunningMatchesOnly
@@ -106,8 +108,20 @@ class Worker::Implementation final : private PeerReceiver {
     ++uncordon_count_;
     is_cordoned = false;
     is_stopped = false;
+    is_reopened_ = false;
     voters.set_draining(false);
     update_hosting_policy();
+  }
+
+  void handle_reopening(const WorkerReopening& message) {
+    if (message.uncordon_count != uncordon_count_) {
+      return;
+    }
+    is_stopped = is_reopened_ = message.is_open;
+    update_hosting_policy();
+    if (!message.is_open) {
+      stop_when_empty();
+    }
   }
 
   void stop_when_empty() {
@@ -211,6 +225,7 @@ class Worker::Implementation final : private PeerReceiver {
   }
 
   std::size_t uncordon_count_ = 0;
+  bool is_reopened_ = false;  // See WorkerReopening.
   bool was_last_task_timer_ = false;
   std::uint64_t last_lookup_id_ = 0;
   std::map<std::uint64_t, LocationCallback> location_callbacks_;
@@ -322,7 +337,9 @@ void Worker::start_drain(TimePoint now) {
                             [&] { implementation_->start_stopping(implementation_->is_draining); });
 }
 
-bool Worker::is_stopped() const { return implementation_->is_stopped; }
+bool Worker::is_stopped() const {
+  return implementation_->is_stopped && implementation_->matches.get_matches().empty();
+}
 
 WorkerStats Worker::get_stats() const { return implementation_->get_stats(); }
 

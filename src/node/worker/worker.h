@@ -57,8 +57,8 @@ class Worker {
   void end_cordon(TimePoint now);
   // Moves every replica to other nodes, and then stops.
   void start_drain(TimePoint now);
-  // True once a drain or cordon has left this worker without replicas and voters. It accepts no
-  // further one, but still answers its peers, so keep driving it until the node exits.
+  // True once a drain or cordon has left this worker without replicas and voters. It still
+  // answers its peers and may get a WorkerReopening, so keep driving it until the node exits.
   [[nodiscard]] bool is_stopped() const;
 
   [[nodiscard]] WorkerStats get_stats() const;
