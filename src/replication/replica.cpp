@@ -361,6 +361,10 @@ bool Replica::is_stepping_down() const {
   return primary != nullptr && primary->is_stepping_down();
 }
 
+bool Replica::is_diverged_standby() const {
+  return get_role() == ReplicaRole::kStandby && implementation_->get_state().is_diverged;
+}
+
 bool Replica::has_promotable_standby() const {
   const Primary* const primary = implementation_->get_primary();
   return primary != nullptr && primary->has_ready_standby();

@@ -256,6 +256,9 @@ class Replica {
   // True for a primary whose standbys are sealed at its request, or because its frames do not reach
   // them. Its worker may then host the candidate's learner, whose frames go in the other direction.
   [[nodiscard]] bool is_stepping_down() const;
+  // True on a standby that has diverged or lost its game's state. Its worker may then host its
+  // replacement.
+  [[nodiscard]] bool is_diverged_standby() const;
   // True on a primary if two members' disks have every saved event from `first_event` on.
   [[nodiscard]] bool has_durable_standby(EventSequence first_event) const;
 

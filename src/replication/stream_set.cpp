@@ -19,6 +19,14 @@ constexpr Duration kSlowDiskExclusionTime = 3s;
 constexpr Duration kLoadFailureExclusionTime = 30s;
 constexpr Duration kUrgentLoadFailureExclusionTime = 1s;
 
+// The worker of a replica that is gone or has lost its state may be healthy, and may be the only
+// one that is free.
+bool can_reuse_worker(const ReplicationStream& stream) {
+  const StandbyHealth& health = stream.get_progress().health;
+  return stream.is_terminated() ||
+         (health.is_diverged && !health.has_load_failed && !stream.is_lost());
+}
+
 }  // namespace
 
 void StreamSet::apply_config(TimePoint now) {
@@ -55,8 +63,7 @@ void StreamSet::search_learner(const ReplicaEndpoint* other_member, TimePoint no
   for (const ReplicationStream& stream : streams_) {
     if (stream.is_eligible()) {
       request.retained_workers.push_back(stream.get_endpoint().worker);
-    } else if (!stream.is_terminated() || search_backoff_ == Duration::zero()) {
-      // The worker of a replica that is gone may be running, and may be the only one that is free.
+    } else if (!can_reuse_worker(stream) || search_backoff_ == Duration::zero()) {
       apply_exclusion(make_exclusion(stream, now), request);
     }
   }

@@ -257,6 +257,19 @@ TEST_F(GameRecoveryTest, CrashOfAStandbyDoesNotMakeALargeGameSaveInEveryTick) {
   EXPECT_LT(save_count, 10);
 }
 
+TEST_F(GameRecoveryTest, StandbyThatLosesALargeGameIsReplacedOnTheOnlyOtherWorker) {
+  control.save_padding_bytes = 2 * kMaxSavedStateBytes;
+  start_playing({.cluster = {.node_count = 2}});
+  const ReplicaEndpoint lost_standby = get_config().standbys.at(0);
+  get_node(lost_standby).kill_games();
+  cluster->run_for(12s);
+  EXPECT_FALSE(get_config().has_member(lost_standby.id));
+  get_node(get_config().primary).kill_games();
+  cluster->run_for(3s);
+  EXPECT_EQ(get_config().phase, MatchPhase::kRunning);
+  EXPECT_EQ(get_config().primary.worker.id, lost_standby.worker.id);
+}
+
 TEST_F(GameRecoveryTest, NewStandbysOfAGameWithALargeSaveCanTakeOver) {
   control.save_padding_bytes = 2 * kMaxSavedStateBytes;
   start_playing({.cluster = {.node_count = 6}});

@@ -98,7 +98,9 @@ bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
       policy_ == HostingPolicy::kAll ||
       (!replica.is_new_match() && (policy_ != HostingPolicy::kNone || is_stepping_down));
   // The creation of a match that is already running has lost a race, and may not know it yet.
-  const bool is_free = existing == nullptr || (!replica.is_new_match() && is_stepping_down);
+  const bool is_free =
+      existing == nullptr || (!replica.is_new_match() &&
+                              (is_stepping_down || existing->get_replica().is_diverged_standby()));
   return is_allowed && !context_.options.is_witness_only &&
          replica.spec.build == context_.game.build && is_free;
 }
