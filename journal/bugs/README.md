@@ -394,3 +394,6 @@
 - [Creations that waited for the store blocked those with generated ids](registrations-take-capacity.md)
 - [A node that was moved to another cluster kept its former peers](moved-node-keeps-peers.md)
 - [Concurrent acknowledgements at one node starved each other](lookups-starve-acknowledgements.md)
+- [A standby that had lost its game was never replaced on the only other worker](lost-standby-on-only-worker.md)
+- [A learner behind a short delay was neither listed nor dismissed](learner-neither-listed-nor-dismissed.md)
+- [A slow only standby on a lossy link cost snapshots (partly open)](slow-only-standby-on-lossy-link.md)

@@ -34,6 +34,6 @@ Then it passes nothing, and another node is killed. These matches have three vot
 **Cost.** A match whose standby trails has one standby until the replacement is ready. A sweep of 1,500 seeds had no new failure.
 
 **What remains.** A match is still aborted if its primary fails and a listed standby then stays silent for 10 s. The other standby cannot know whether it has
-every released tick, unless `failure_tolerance` is 2. A learner that trails by 250 to 600 ms is neither listed nor dismissed.
+every released tick, unless `failure_tolerance` is 2. A learner that trails by 250 to 600 ms was [left for later](learner-neither-listed-nor-dismissed.md).
 
 **Tests.** `MatchSurvivesItsPrimaryAfterAStandbysQueueHasGrown`, `KickDoesNotWaitForAStandbyBehindALongQueue` and `StandbyWithAShortDelayStays`.

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kProbeGrace = 500ms;
 // A handover for probes is the last one until the clients have stopped probing for this long.
 constexpr Duration kMoveCooldown = 30s;
+constexpr Duration kHandoverMemory = 2s;  // See StandbyObservation::has_just_handed_over.
 // A proposal stops the match until it is decided, so a quorum must have just answered a read.
 constexpr Duration kMaxQuorumAnswerAge = 50ms;
 constexpr Duration kRetryInterval = 500ms;
@@ -39,7 +40,11 @@ bool is_listed_and_usable(const StreamSet& streams, const ReplicationStream& str
 
 Handover::Handover(ReplicaState& state, StreamSet& streams, const MatchConfig& previous,
                    TimePoint now)
-    : state_(state), streams_(streams), inherited_tick_(state.log.get_last_tick()) {
+    : state_(state),
+      streams_(streams),
+      inherited_tick_(state.log.get_last_tick()),
+      predecessor_id_(previous.primary.id),
+      promotion_time_(now) {
   state_.outcome_monitor.reset_sum();
   if (state_.probing_percent > kMinorityPercent && state_.config.has_member(previous.primary.id)) {
     move_cooldown_end_ = now + kMoveCooldown;
@@ -82,6 +87,8 @@ StandbyObservation Handover::observe_standby(const ReplicationStream& stream, Ti
           .is_responsive = stream.is_responsive(now) && !stream.get_progress().seal_time,
           .is_blocking = stream.is_blocking(),
           .is_known_to_clients = stream.get_listing_time() <= now - kClientHandshakeTime,
+          .has_just_handed_over =
+              stream.get_id() == predecessor_id_ && now < promotion_time_ + kHandoverMemory,
           .lacks_history = streams_.lacks_history(stream),
           .random_bits = stream.get_id() + state_.config.term};
 }

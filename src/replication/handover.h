@@ -46,6 +46,8 @@ class Handover {
   ReplicaState& state_;
   StreamSet& streams_;
   Tick inherited_tick_;  // The last one that this primary did not run itself.
+  ReplicaId predecessor_id_;
+  TimePoint promotion_time_;
   Stagger leave_stagger_{0ms, 300ms};
   TimePoint probe_grace_end_ = TimePoint::min();
   TimePoint move_cooldown_end_ = TimePoint::min();  // See OutcomeObservation::has_just_moved.

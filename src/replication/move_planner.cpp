@@ -56,7 +56,10 @@ Attribution attribute_outcome(const OutcomeObservation& outcome,
   const bool is_late = outcome.release_delay > kMaxReleaseDelay;
   // With two standbys, a release waits only for the faster one.
   const bool has_one_standby = standbys.size() == 1;
-  if (has_one_standby && is_late && standbys.front().health.rank.is_slow && !outcome.is_slow) {
+  // Both ends of a slow link can find themselves slow, and would exchange their roles repeatedly.
+  if (has_one_standby && is_late &&
+      (outcome.is_slow ? standbys.front().has_just_handed_over
+                       : standbys.front().health.rank.is_slow)) {
     return {Suspect::kStandby, /*is_confirmed=*/true};
   }
   // This worker, or standbys that delay the release, explain the probes, and a move would only add

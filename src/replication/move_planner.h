@@ -22,6 +22,7 @@ struct StandbyObservation {
   bool is_responsive = false;  // It is answering now, and is not sealed.
   bool is_blocking = false;
   bool is_known_to_clients = false;
+  bool has_just_handed_over = false;  // To this primary.
   bool lacks_history = false;
   std::uint64_t random_bits = 0;
 };

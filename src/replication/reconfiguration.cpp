@@ -17,7 +17,6 @@ constexpr Duration kReelectionDelay = 200ms;
 // the queue of this primary's link may drain, and a search for a learner whose answers cross that
 // link.
 constexpr Duration kYieldingReelectionDelay = 1s;
-constexpr Duration kMaxLearnerLag = 250ms;
 constexpr double kMinStaggeredRepairLoad = 0.2;
 // From this load, a worker has too little idle time to absorb all repairs within their short delay.
 constexpr double kMinSlowRepairLoad = 0.6;

@@ -67,7 +67,7 @@ void ReplicationStream::send_new_slices(ByteSpan hints, TimePoint now) {
   if (const LogOffset end = std::min(log_end, get_window_end()); end > sent_offset_) {
     const LogRange range{sent_offset_, end - sent_offset_};
     sent_offset_ = end;
-    send_range(range, end == log_end ? hints : ByteSpan(), /*is_last=*/true, now);
+    send_range(range, kMaxSliceBytes, end == log_end ? hints : ByteSpan(), /*is_last=*/true, now);
   }
 }
 
@@ -76,9 +76,11 @@ LogOffset ReplicationStream::get_window_end() const {
          state_->scale_byte_limit(kMinWindowBytes, kWindowTime);
 }
 
-void ReplicationStream::send_range(LogRange range, ByteSpan hints, bool is_last, TimePoint now) {
+void ReplicationStream::send_range(LogRange range, std::size_t max_slice_bytes, ByteSpan hints,
+                                   bool is_last, TimePoint now) {
   ByteSpan bytes = state_->log.get_slice(range.offset, range.size);
-  const std::size_t slice_bytes = bytes.size() > kMaxSliceBytes ? kBulkSliceBytes : kMaxSliceBytes;
+  const std::size_t slice_bytes =
+      bytes.size() > max_slice_bytes ? kBulkSliceBytes : max_slice_bytes;
   for (; bytes.size() > slice_bytes; bytes = bytes.subspan(slice_bytes)) {
     send_stream_message(std::exchange(range.offset, range.offset + slice_bytes),
                         bytes.first(slice_bytes), {}, /*is_last=*/false, now);
@@ -103,7 +105,8 @@ void ReplicationStream::send_probe(TimePoint now) {
   }
   const LogOffset offset = acknowledged_offset_.value_or(sent_offset_);
   const std::size_t size = should_probe_with_slice() ? sent_offset_ - offset : 0;
-  send_range({offset, size > kMaxSliceBytes ? kBulkSliceBytes : size}, {}, /*is_last=*/true, now);
+  send_range({offset, size > kMaxSliceBytes ? kBulkSliceBytes : size}, kMaxSliceBytes, {},
+             /*is_last=*/true, now);
 }
 
 // On a loaded worker, the encode that follows a tick outlasts kRedundantSliceInterval. A copy that
@@ -378,7 +381,8 @@ void ReplicationStream::repeat_ranges(std::span<const LogRange> ranges, TimePoin
                               4 * missing_bytes <= sent_offset_ - *acknowledged_offset_;
   for (int copy_count = is_loss_sparse ? 2 : 1; copy_count > 0; --copy_count) {
     for (index = pending_count; index < pending_repairs_.size(); ++index) {
-      send_range(pending_repairs_[index].range, {},
+      // The loss of one datagram would discard a slice of several, and cost another round trip.
+      send_range(pending_repairs_[index].range, kBulkSliceBytes, {},
                  copy_count == 1 && index + 1 == pending_repairs_.size(), now);
     }
   }

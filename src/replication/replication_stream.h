@@ -92,8 +92,12 @@ class ReplicationStream {
   [[nodiscard]] PeerLiveness get_liveness() const { return liveness_; }
   [[nodiscard]] bool is_terminated() const { return liveness_ >= PeerLiveness::kTerminated; }
   [[nodiscard]] bool is_silent() const { return liveness_ == PeerLiveness::kSilent; }
-  // True if it has just needed more than half a second for a tick that another standby had.
-  [[nodiscard]] bool is_trailing() const { return trailing_detector_.is_trailing(); }
+  // True if it has just needed more than half a second for a tick that another standby had, or if
+  // it is a learner whose delay stays too long for a listing.
+  [[nodiscard]] bool is_trailing() const {
+    return trailing_detector_.is_trailing() ||
+           (trailing_detector_.has_lasting_learner_lag() && is_background_learner());
+  }
   // The send time of the first unanswered message. Requires `is_silent`.
   [[nodiscard]] TimePoint get_silence_start() const { return *unanswered_since_; }
   // When its last TakeoverQuery arrived, or the distant past.
@@ -154,8 +158,10 @@ class ReplicationStream {
   void update_liveness(TimePoint now);
   void detect_trailing(TimePoint now);
   [[nodiscard]] LogOffset get_window_end() const;
-  // Unless `is_last`, another message follows, and the receiver answers only that one.
-  void send_range(LogRange range, ByteSpan hints, bool is_last, TimePoint now);
+  // A `range` above `max_slice_bytes` is sent in slices of kBulkSliceBytes. Unless `is_last`,
+  // another message follows, and the receiver answers only that one.
+  void send_range(LogRange range, std::size_t max_slice_bytes, ByteSpan hints, bool is_last,
+                  TimePoint now);
   void send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hints, bool is_last,
                            TimePoint now);
   void repeat_ranges(std::span<const LogRange> ranges, TimePoint now);

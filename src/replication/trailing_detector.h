@@ -10,6 +10,9 @@
 
 namespace tickwire::replication {
 
+// A learner is listed only while it lacks at most the ticks of this time.
+inline constexpr Duration kMaxLearnerLag = 250ms;
+
 // Measures how long the receiver needs to hold a tick that is replicated, one tick at a time.
 class TrailingDetector {
  public:
@@ -26,6 +29,8 @@ class TrailingDetector {
       return;
     }
     if (awaited_tick_ != 0 || held_tick >= replicated_tick) {
+      const bool exceeds_learner_lag = delay_ > kMaxLearnerLag && delay_ >= min_delay_;
+      learner_lag_duration_ = exceeds_learner_lag ? learner_lag_duration_ + delay_ : Duration();
       min_delay_ = std::min(min_delay_, delay_);
       is_trailing_ = is_late;
     }
@@ -34,11 +39,19 @@ class TrailingDetector {
   }
 
   [[nodiscard]] bool is_trailing() const { return is_trailing_; }
+  // True if each delay of the last kMaxLearnerLagDuration has exceeded kMaxLearnerLag, and none has
+  // been the shortest so far. Such a learner would never be listed.
+  [[nodiscard]] bool has_lasting_learner_lag() const {
+    return learner_lag_duration_ >= kMaxLearnerLagDuration;
+  }
 
  private:
+  static constexpr Duration kMaxLearnerLagDuration = 2s;
+
   Tick awaited_tick_ = 0;
   Duration delay_{};  // Since `awaited_tick_` was replicated.
   Duration min_delay_{};
+  Duration learner_lag_duration_{};
   bool is_trailing_ = false;
 };
 

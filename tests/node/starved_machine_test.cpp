@@ -1,7 +1,6 @@
 // A machine that stalls, loses datagrams or queues them keeps no standby that a takeover would wait
 // for, even if the other workers are busy.
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -94,11 +93,9 @@ TEST_F(StarvedMachineTest, StandbyWithAShortDelayStays) {
   EXPECT_EQ(count_events(NodeEventKind::kStandbyRemoved), 0);
 }
 
-using StarvedMachineKnownIssueTest = StarvedMachineTest;
-
-// The delay starts while the learner loads. It is too long for a listing, and too short for a
-// dismissal.
-TEST_F(StarvedMachineKnownIssueTest, LearnerWithAShortDelayIsListedOrReplaced) {
+// The delay starts while the learner loads. It is too long for a listing, but a listed standby
+// would stay.
+TEST_F(StarvedMachineTest, LearnerWithAShortDelayIsListedOrReplaced) {
   start_cluster({.cluster = {.node_count = 5}});
   const MatchSummary match = create_match("m");
   for (int index = 0; index < cluster->get_node_count(); ++index) {
@@ -114,7 +111,7 @@ TEST_F(StarvedMachineKnownIssueTest, LearnerWithAShortDelayIsListedOrReplaced) {
   ASSERT_TRUE(cluster->run_until([&] { return find_seeding() != events.end(); }, 2s));
   grow_queue(find_seeding()->detail.substr(kPrefix.size()), 400ms);
   cluster->run_for(15s);
-  expect_known_failure([&] { EXPECT_EQ(cluster->get_record("m").config.standbys.size(), 2U); });
+  EXPECT_EQ(cluster->get_record("m").config.standbys.size(), 2U);
 }
 
 TEST_F(StarvedMachineTest, EmptyWorkerCountsAsSlowWhileItKeepsStalling) {

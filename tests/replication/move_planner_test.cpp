@@ -34,6 +34,15 @@ TEST_F(MovePlannerTest, BadOutcomeOrDegradedMachineAloneHasNoSuspect) {
   EXPECT_EQ(get_attribution(), kNoSuspect);
 }
 
+TEST_F(MovePlannerTest, LateTicksDoNotReturnAMatchToItsOnlyStandby) {
+  standbys.resize(1);
+  outcome.release_delay = 60ms;
+  outcome.is_slow = true;
+  EXPECT_EQ(get_attribution(), std::pair(Suspect::kPrimary, true));
+  standbys[0].has_just_handed_over = true;
+  EXPECT_EQ(get_attribution(), std::pair(Suspect::kStandby, true));
+}
+
 TEST_F(MovePlannerTest, DelayOfAllMachinesHasNoSuspect) {
   outcome.release_delay = 200ms;
   outcome.has_local_queue = outcome.has_slow_probes = true;

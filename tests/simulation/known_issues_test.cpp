@@ -191,10 +191,23 @@ TEST(SlowLinkTest, PlayResumesIfAThrottledPrimaryHasFiveVoters) {
   expect_no_failure(read_open_fault("sweep_2003490"), kLateResume);
 }
 
-// About one seed in 125 fails, but none of the 400 after the file's own.
-TEST(SlowMachineKnownIssueTest, SlowOnlyStandbyIsReplaced) {
-  expect_known_scenario_failure(
-      read_scenario("journal/open-faults/sweep_9051595", {"seed=9052080"}), kLowRate, 400);
+TEST(SlowLinkTest, SlowOnlyStandbyIsReplaced) {
+  expect_no_failure(read_scenario("journal/open-faults/sweep_9051595", {"seed=9052080"}), kLowRate,
+                    120);
+}
+
+// Both machines find themselves slow.
+TEST(SlowLinkTest, PrimaryAndSlowOnlyStandbyDoNotExchangeRolesRepeatedly) {
+  expect_no_failure(read_scenario("journal/open-faults/sweep_9051595", {"seed=9052643"}), kLowRate,
+                    1);
+}
+
+// One seed in three fails, and none without the delay.
+TEST(SlowMachineKnownIssueTest, SlowOnlyStandbyIsReplacedDespiteSevereLoss) {
+  Scenario scenario = read_open_fault("sweep_9051595");
+  scenario.cluster.link_loss_percent = 30;
+  scenario.faults.front().delay_ms = 70;
+  expect_known_scenario_failure(scenario, kLowRate, 30);
 }
 
 TEST(SlowMachineKnownIssueTest, SlowNetworkOfAPrimaryAddsNoLag) {
