@@ -397,3 +397,5 @@
 - [A standby that had lost its game was never replaced on the only other worker](lost-standby-on-only-worker.md)
 - [A learner behind a short delay was neither listed nor dismissed](learner-neither-listed-nor-dismissed.md)
 - [A slow only standby on a lossy link cost snapshots (partly open)](slow-only-standby-on-lossy-link.md)
+- [A handover right after its successor's load did not wait for the clients (partly open)](handover-right-after-load.md)
+- [Play stops if the link between the last two machines is too slow (open)](two-machines-on-a-slow-link.md)

@@ -58,7 +58,16 @@ bool Handover::is_active() const {
 
 void Handover::update(TimePoint now) {
   const MovePlan plan = update_plan(now);
-  reason_since_ = !plan.reason && !state_.is_draining ? kNever : std::min(reason_since_, now);
+  // A standby learns of the clients that have joined during its load only when it catches up.
+  const bool has_caught_up_standby =
+      std::ranges::any_of(streams_, [&](const ReplicationStream& stream) {
+        const StandbyHealth& health = stream.get_progress().health;
+        return streams_.is_listed(stream) && !is_outdated(health.game_readiness) &&
+               !health.is_catching_up;
+      });
+  reason_since_ = (plan.reason || state_.is_draining) && has_caught_up_standby
+                      ? std::min(reason_since_, now)
+                      : kNever;
   takeover_allowed_since_ = plan.allows_takeover ? std::min(takeover_allowed_since_, now) : kNever;
   needs_takeover_ = takeover_allowed_since_ <= now - 2 * state_.options.failure_timeout;
   for (ReplicationStream& stream : streams_) {

@@ -302,6 +302,20 @@ TEST(HandoverTest, LeavingPrimaryWaitsALimitedTimeForClientsOrAQuickQuorum) {
   }
 }
 
+TEST(HandoverTest, WaitForTheSuccessorsClientsStartsAfterItsLoad) {
+  RunningMatch match({.standby_count = 1});
+  Replica& successor = match.get_standby(0).replica;
+  successor.set_game_readiness(GameReadiness::kOutdated);
+  successor.set_missing_clients(true);
+  match.run_for(20ms);
+  match.set_draining(0, true);
+  EXPECT_FALSE(match.wait_for_event(kHandoverStarted, 2s));
+  successor.set_game_readiness(GameReadiness::kUnused);
+  EXPECT_FALSE(match.wait_for_event(kHandoverStarted, 400ms));
+  successor.set_missing_clients(false);
+  EXPECT_TRUE(match.wait_for_event(kHandoverStarted, 150ms));
+}
+
 TEST(HandoverTest, UnsavedEventsWaitForTheSuccessorsClientsButNotForAQuickQuorum) {
   RunningMatch match({.standby_count = 1});
   match.machines[0].fsync_time = 1h;

@@ -99,6 +99,11 @@ TEST(SweepSeedTest, MatchResumesIfItsOnlyOtherMachineIsDrainedDuringATakeover) {
   expect_no_failure(read_open_fault("sweep_70010811"), "neither ends nor aborts", 20);
 }
 
+// About half of the seeds fail.
+TEST(HandoverKnownIssueTest, ClientsReachASuccessorThatHasJustLoaded) {
+  expect_known_scenario_failure(read_open_fault("sweep_71015265"), kLowRate, 20);
+}
+
 TEST(RecoveryModeKnownIssueTest, ChosenIdIsCreatedWhileANodeIsDownAfterALossOfRows) {
   expect_known_scenario_failure(read_open_fault("sweep_70003777"), "neither created nor", 20);
 }
