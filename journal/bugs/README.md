@@ -399,3 +399,4 @@
 - [A slow only standby on a lossy link cost snapshots (partly open)](slow-only-standby-on-lossy-link.md)
 - [A handover right after its successor's load did not wait for the clients (partly open)](handover-right-after-load.md)
 - [Play stops if the link between the last two machines is too slow (open)](two-machines-on-a-slow-link.md)
+- [One large tick caused an endless series of takeovers](large-frame-takeover-loop.md)

@@ -44,6 +44,10 @@ class PrimaryMonitor {
   // A primary whose link passes only some frames therefore stalls, but not one that ticks late or
   // works off a backlog.
   void record_progress(Duration advance, Duration backlog, TimePoint now);
+  // A part of a large frame has arrived, whose transfer may take `duration`.
+  void record_transfer(Duration duration, TimePoint now) {
+    progress_time_ = std::min(progress_time_ + duration, now);
+  }
   // Call at `get_check_time` while a needless takeover would be cheap. Without these calls, the
   // whole failure timeout applies.
   void check_silence(TimePoint now);

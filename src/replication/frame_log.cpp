@@ -26,21 +26,32 @@ void FrameLog::append_frame(ByteSpan frame, FrameFlags flags) {
   index_complete_frames();
 }
 
-void FrameLog::append_slice(LogOffset offset, ByteSpan slice) {
-  if (offset > get_end_offset()) {
+std::size_t FrameLog::append_slice(LogOffset offset, ByteSpan slice) {
+  const LogOffset previous_end_offset = get_end_offset();
+  if (offset > previous_end_offset) {
     if (!slice.empty() && early_slices_.size() < kMaxEarlySliceCount) {
       if (Bytes& stored = early_slices_[offset]; stored.size() < slice.size()) {
+        const std::size_t new_byte_count = slice.size() - stored.size();
         stored.assign(slice.begin(), slice.end());
+        return new_byte_count;
       }
     }
-    return;
+    return 0;
   }
   append_contiguous_slice(offset, slice);
+  const std::size_t new_byte_count = get_end_offset() - previous_end_offset;
   while (!early_slices_.empty() && early_slices_.begin()->first <= get_end_offset()) {
     const auto early_slice = early_slices_.extract(early_slices_.begin());
     append_contiguous_slice(early_slice.key(), early_slice.mapped());
   }
   index_complete_frames();
+  return new_byte_count;
+}
+
+std::size_t FrameLog::get_partial_frame_bytes() const {
+  ByteReader reader(get_slice(get_last_position().offset, sizeof(RecordHeader)));
+  const auto header = reader.read_fixed<RecordHeader>();
+  return reader.is_ok() ? header >> kSizeShift : 0;
 }
 
 void FrameLog::append_contiguous_slice(LogOffset offset, ByteSpan slice) {

@@ -40,8 +40,9 @@ class FrameLog {
   // Requires that no partial frame is held.
   void append_frame(ByteSpan frame, FrameFlags flags);
   // Appends the part of `slice`, which starts at `offset`, that lies past the end. A slice that
-  // starts past the end is kept, up to a limit, until the gap is filled.
-  void append_slice(LogOffset offset, ByteSpan slice);
+  // starts past the end is kept, up to a limit, until the gap is filled. Returns the count of new
+  // bytes, which includes those that overlap a kept slice with another offset.
+  std::size_t append_slice(LogOffset offset, ByteSpan slice);
   // Drops a partial frame, and the slices past a gap.
   void drop_incomplete_frames();
   // Drops the frames up to `tick`.
@@ -66,6 +67,8 @@ class FrameLog {
   [[nodiscard]] std::size_t get_byte_count() const { return get_end_offset() - start_.offset; }
   // The mean size of about the last 16 frames.
   [[nodiscard]] std::size_t get_mean_frame_bytes() const { return mean_frame_bytes_; }
+  // The size that the partial frame will have, or 0 if its header has not arrived.
+  [[nodiscard]] std::size_t get_partial_frame_bytes() const;
   // The newest appended frame with events, or 0.
   [[nodiscard]] Tick get_last_event_tick() const { return last_event_tick_; }
 

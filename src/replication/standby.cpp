@@ -9,6 +9,11 @@ namespace {
 // so that the primary removes it. A learner only stops accepting frames until it has applied more.
 constexpr std::size_t kMaxLogBytes = 2 * kMaxFrameBytes;
 constexpr Duration kMaxLogTime = 4s;
+// A frame of at least this size and this multiple of the mean size is no stall while it arrives at
+// this rate. A link that lacks the bandwidth for the usual frames still is one.
+constexpr std::size_t kMinLargeFrameBytes = std::size_t{64} << 10;
+constexpr std::size_t kMinLargeFrameFactor = 4;
+constexpr double kMinLargeFrameBytesPerSecond = 250e3;
 constexpr Duration kLearnerPollInterval = 200ms;
 // A creation's registration may take this long, and nobody plays yet.
 constexpr Duration kCreationStallTimeout = 2s;
@@ -94,7 +99,12 @@ AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
   FrameLog& log = state_.log;
   const Tick previous_tick = log.get_last_tick();
   const bool is_full = is_log_full();
-  log.append_slice(stream.offset, is_full ? ByteSpan() : stream.slice);
+  const std::size_t new_byte_count =
+      log.append_slice(stream.offset, is_full ? ByteSpan() : stream.slice);
+  if (is_receiving_large_frame()) {
+    primary_.record_transfer(
+        from_seconds(static_cast<double>(new_byte_count) / kMinLargeFrameBytesPerSecond), now);
+  }
   const LogPosition last = log.get_last_position();
   if (!stream.hints.empty() && last.tick > previous_tick) {
     state_.host.handle_hints(stream.hints, last.tick);
@@ -128,6 +138,12 @@ AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
     ack.missing_ranges = log.list_missing_ranges(stream.sent_offset, kMaxMissingRangeCount);
   }
   return ack;
+}
+
+// A successor would drop that frame, run its tick again, and need as long to send it.
+bool Standby::is_receiving_large_frame() const {
+  return state_.log.get_partial_frame_bytes() >=
+         std::max(kMinLargeFrameBytes, kMinLargeFrameFactor * state_.log.get_mean_frame_bytes());
 }
 
 // Applied frames do not count: the primary bounds how many of them are retained.
@@ -287,8 +303,8 @@ bool Standby::is_takeover_cheap() const {
 }
 
 bool Standby::has_lost_primary(TimePoint now) const {
-  return state_.is_sealed() || primary_.is_terminated() || is_takeover_requested_ ||
-         now >= get_suspicion_time();
+  return state_.is_sealed() || primary_.is_terminated() ||
+         (is_takeover_requested_ && !is_receiving_large_frame()) || now >= get_suspicion_time();
 }
 
 void Standby::update(TimePoint now) {

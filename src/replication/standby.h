@@ -60,6 +60,7 @@ class Standby {
   [[nodiscard]] Duration get_notice_interval() const;
   void follow_schedule(const StreamMessage& stream, TimePoint now);
   [[nodiscard]] AckMessage make_ack(Term term, TimePoint now);
+  [[nodiscard]] bool is_receiving_large_frame() const;
   [[nodiscard]] bool is_log_full() const;
   void poll_seeder(TimePoint now);
   [[nodiscard]] bool is_takeover_cheap() const;

@@ -52,6 +52,42 @@ void drop_checkpoint_chunks(RunningMatch& match, ReplicaId sender_id) {
   };
 }
 
+// Machine 0 sends `bytes_per_second`, and drops what exceeds a queue of 5 ms.
+void limit_egress(RunningMatch& match, double bytes_per_second) {
+  match.message_hook = [=, &match, queue_end_time = match.now](const ReplicaCluster::Host& sender,
+                                                               const ReplicaEndpoint& /*receiver*/,
+                                                               Bytes& bytes) mutable {
+    if (sender.machine != 0) {
+      return true;
+    }
+    if (queue_end_time > match.now + 5ms) {
+      return false;
+    }
+    queue_end_time = std::max(queue_end_time, match.now) +
+                     from_seconds(static_cast<double>(bytes.size()) / bytes_per_second);
+    return true;
+  };
+}
+
+TEST(LargeFrameTest, TransferThatOutlastsTheStallTimeoutCausesNoTakeover) {
+  for (const int standby_count : {1, 2}) {
+    RunningMatch match({.standby_count = standby_count});
+    limit_egress(match, 4e6);
+    match.next_frame_padding_bytes = 2'000'000;
+    match.run_for(2s);
+    EXPECT_GT(match.max_release_gap, 400ms);
+    EXPECT_EQ(match.count_events(kTakeoverStarted), 0) << standby_count;
+    EXPECT_TRUE(match.wait_until_steady());
+  }
+}
+
+TEST(LargeFrameTest, StandbysTakeOverIfItArrivesTooSlowly) {
+  RunningMatch match;
+  limit_egress(match, 1e5);
+  match.next_frame_padding_bytes = 2'000'000;
+  EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 800ms)) << match.describe_state();
+}
+
 TEST(ThrottledPrimaryTest, StandbysTakeOverFromAPrimaryThatReplicatesTooSlowly) {
   for (const double share : {0.1, 0.5}) {
     RunningMatch match;

@@ -360,6 +360,7 @@ class ReplicaCluster {
   double late_vote_probability = 0;  // Such a request arrives up to 2 s later.
   bool are_workers_full = false;
   Tick final_tick = ~Tick{0};
+  std::size_t next_frame_padding_bytes = 0;
   std::function<void(ReplicaEventKind)> event_hook;
   // May change a message in flight, or drop it by returning false.
   std::function<bool(const Host& sender, const ReplicaEndpoint& destination, Bytes&)> message_hook;
@@ -713,6 +714,7 @@ class ReplicaCluster {
     ByteWriter(frame).write_fixed(host.history.emplace_back(++frame_count_));
     frame.resize(random.draw_bool(options.large_frame_probability) ? random.draw_int(4000, 90000)
                                                                    : random.draw_int(8, 400));
+    frame.resize(frame.size() + std::exchange(next_frame_padding_bytes, 0));
     host.simulated_tick = host.history.size();
     record_copies(host, host.simulated_tick - 1);
     host.replica.append_frame(frame,
