@@ -1,6 +1,5 @@
 #include "node/sessions/send_policy.h"
 
-#include <bit>
 #include <limits>
 
 #include "transport/estimation/send_budget.h"
@@ -8,7 +7,6 @@
 namespace tickwire {
 namespace {
 
-using TailMode = EventSender::TailMode;
 using TickWindow = std::bitset<kMaxTickRate>;  // Indexed by age in ticks.
 
 // The longest time without a datagram to a client, whatever its snapshot rate is.
@@ -16,51 +14,12 @@ constexpr Duration kProbeInterval = 60ms;
 constexpr Duration kMinRateInterval = Duration(1s) / kMinSnapshotRate;
 // A surplus earlier in the second excuses no longer gap, which a new primary would not make up.
 constexpr Duration kMaxSnapshotGap = 150ms;
-// A baseline is stale if it is this much older than the round trip explains.
-constexpr Duration kStaleBaselineMargin = 400ms;
-// What jitter and the waits for the next input and tick usually add to the age of a baseline.
-constexpr Duration kAcknowledgementDelay = 50ms;
 // A link on which one recovery snapshot takes longer is reported as too slow.
 constexpr Duration kMaxRecoveryDuration = 250ms;
-// A failed recovery costs far more than a lost delta, and may precede any measurement of loss.
-constexpr double kMinRecoveryLossRate = 0.04;
-// A loss in a backlog shows only once that has drained. This gives two shards a parity shard.
-constexpr double kMinBacklogLossRate = 0.05;
-// In bytes per second. A faster link keeps kMinSnapshotRate with chained snapshots of one datagram.
-constexpr double kMaxMarginalRate = kMinSnapshotRate * kMaxDatagramBytes;
-// A marginal link gets a full snapshot only if its backlog would take longer than this.
-constexpr Duration kMaxMarginalBacklog = 3s;
 // The fraction of the rate that snapshots keep during an event backlog, with and without the
 // guarantee of kMinSnapshotRate.
 constexpr double kSnapshotShare = 1.0 / 3;
 constexpr double kSlowLinkSnapshotShare = 0.5;
-// An event of this age has been repeated for longer than nearly any loss burst, so it has probably
-// arrived. It is then repeated every kOldEventInterval instead of in every tick.
-constexpr Duration kOldEventAge = 100ms;
-constexpr Duration kOldEventInterval = 50ms;
-// With a longer round trip, a usual outage is over before the silence shows it.
-constexpr Duration kMaxOutageRepeatRoundTrip = 60ms;
-// A snapshot that repairs a long run of losses takes at most this share of a tick's allowance, so
-// that the next one need not be skipped.
-constexpr double kRepairShare = 0.9;
-constexpr Tick kRepairCountAfterShrink = 2;
-// On a link that is full, a snapshot repeats the chunks of at most this time, which covers a usual
-// outage. If the client has not decoded what it received in the second time, it needs more, and
-// gets the third constant's number of datagrams, or of ticks' allowances.
-constexpr Duration kFullLinkRepeatDuration = 85ms;
-constexpr Duration kMaxUndecodedDuration = 100ms;
-constexpr double kFullLinkRepairFactor = 2;
-// While the capacity is stale, the snapshots of such ticks have that size too.
-constexpr Tick kCapacityProbeInterval = 3;
-// What a datagram needs apart from its snapshot.
-constexpr std::size_t kUsualMessageAndTailBytes = 56;
-// With much loss that is independent, as a small depth shows, some snapshots of one datagram are
-// sent twice. At 10% that lowers the view lag's p99.9 by 5 ms, for a quarter more bytes.
-constexpr double kMinDuplicateLossRate = 0.07;
-constexpr std::uint8_t kMaxIndependentLossDepth = 5;
-constexpr Tick kDuplicateInterval = 4;
-// A link has bandwidth to spare if no snapshot has been skipped for this long.
-constexpr Duration kSpareBandwidthTime = 3s;
 // The margin below the cap covers the one snapshot by which a second can exceed its allowance.
 constexpr double kCapShare = 0.97;
 
@@ -86,29 +45,6 @@ Duration get_min_interval(const LinkState& link) {
     return std::clamp(link.flight_time * 3 / 5, kStallingLinkInterval, kMaxStallInterval);
   }
   return link.kind == LinkKind::kStalling ? kStallingLinkInterval : 0s;
-}
-
-double get_parity_loss_rate(const LinkState& link, SnapshotKind kind) {
-  if (link.kind != LinkKind::kSteady && link.flow != LinkFlow::kClear) {
-    return std::max(link.shard_loss_rate, kMinBacklogLossRate);
-  }
-  if (kind == SnapshotKind::kRecovery) {
-    return std::max(link.shard_loss_rate, kMinRecoveryLossRate);
-  }
-  return link.shard_loss_rate;
-}
-
-TailMode get_first_tail_mode(const LinkState& link) {
-  return link.kind == LinkKind::kSteady && link.has_message_credit ? TailMode::kAllIfNew
-                                                                   : TailMode::kNewEvents;
-}
-
-// In a stall, one block follows each of the few snapshots.
-BlockMode get_block_mode(const LinkState& link, bool has_snapshot) {
-  if (link.flow < LinkFlow::kSilent) {
-    return BlockMode::kBudget;
-  }
-  return has_snapshot && link.kind != LinkKind::kSteady ? BlockMode::kOne : BlockMode::kNone;
 }
 
 // Returns a window with snapshots at exactly kMinSnapshotRate, except that up to each age it has at
@@ -156,45 +92,8 @@ SendPlan SendPolicy::plan_tick(const TickHistory& history, const LinkState& link
       .allows_path_search = link.kind != LinkKind::kStalling && !context_.gateway.is_congested,
       .alternates_paths = link.alternates_paths};
   plan_snapshot(history, link, scheduled_tick, plan);
-  plan.events.block_mode = get_block_mode(link, plan.snapshot.has_value());
-  if (plan.snapshot || plan.is_probe_due) {
-    // Repeats would only lengthen the link's queue, unless a snapshot has passed the oldest event.
-    const bool repeats = link.kind == LinkKind::kSteady || link.flow == LinkFlow::kClear ||
-                         (oldest_event_tick && oldest_event_tick < baseline_);
-    plan.events.tail_mode = repeats ? TailMode::kAllAlways : TailMode::kNewEvents;
-  } else if (!context_.is_shedding() || !context_.gateway.is_highly_loaded) {
-    // A datagram of its own costs the worker nearly as much as a snapshot.
-    const bool repeats = !context_.is_shedding() && link.flow < LinkFlow::kSilent &&
-                         link.has_message_credit &&
-                         (link.kind == LinkKind::kSteady || !link.has_low_loss);
-    plan.events.tail_mode = repeats ? TailMode::kAllAlways : get_first_tail_mode(link);
-  }
-  // The link is probably in an outage, which can end long before the next tick.
-  plan.events.repeats_between_ticks =
-      oldest_event_tick && link.kind == LinkKind::kSteady && link.has_message_credit &&
-      link.round_trip_time < kMaxOutageRepeatRoundTrip &&
-      link.silence > get_tick_offset(1, context_.tick_rate) &&
-      context_.match.get_tick() - *oldest_event_tick < context_.count_ticks(kOldEventAge) &&
-      !context_.is_shedding() && !context_.gateway.is_highly_loaded;
-  if (const Tick tick = context_.match.get_tick();
-      tick - full_tail_tick_ < context_.count_ticks(kOldEventInterval)) {
-    plan.events.first_repeated_tick = tick - std::min(tick, context_.count_ticks(kOldEventAge));
-  } else if (plan.events.tail_mode == TailMode::kAllAlways) {
-    full_tail_tick_ = tick;
-  }
+  plan_events(link, oldest_event_tick, plan);
   return plan;
-}
-
-EventPlan SendPolicy::plan_late_events(const LinkState& link) {
-  // A backlog has taken this tick's budget, and new events wait behind it.
-  if (link.flow >= LinkFlow::kSilent || link.has_event_backlog) {
-    return {};
-  }
-  return {get_first_tail_mode(link), BlockMode::kBudget};
-}
-
-EventPlan SendPolicy::plan_final_events(const LinkState& link) {
-  return {TailMode::kAllAlways, get_block_mode(link, /*has_snapshot=*/false)};
 }
 
 void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link,
@@ -332,75 +231,6 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   plan.snapshot = snapshot;
 }
 
-bool SendPolicy::plan_backlog(const TickHistory& history, const LinkState& link, SendPlan& plan) {
-  const Tick tick = context_.match.get_tick();
-  if (!backlog_) {
-    const bool is_transfer_long =
-        link.has_unsent_shards && tick - transfer_tick_ >= SnapshotBacklog::kMaxInterval;
-    const std::optional<Tick> start_tick = is_transfer_long ? transfer_tick_
-                                           : !link.has_unsent_shards && is_link_marginal(link)
-                                               ? baseline_
-                                               : std::nullopt;
-    if (!start_tick || !history.has_baseline(*start_tick)) {
-      return false;
-    }
-    const double max_byte_count =
-        std::max(recovery_bytes_, is_transfer_long ? acknowledged_bytes_
-                                                   : link.rate * to_seconds(kMaxMarginalBacklog));
-    backlog_ =
-        std::make_unique<SnapshotBacklog>(*start_tick, static_cast<std::size_t>(max_byte_count));
-  }
-  backlog_->handle_report(baseline_, link.reported_packet);
-  if (backlog_->is_broken() || !history.has_baseline(backlog_->get_newest_tick())) {
-    backlog_.reset();
-    return false;
-  }
-  if (backlog_->get_bytes_per_tick() > 0) {
-    // The size that a snapshot against the acknowledged view would have.
-    mean_snapshot_bytes_ =
-        backlog_->get_bytes_per_tick() *
-        static_cast<double>(context_.count_ticks(link.round_trip_time + kAcknowledgementDelay));
-  }
-  if (!link.has_unsent_shards && backlog_->has_caught_up(tick) && !is_link_marginal(link)) {
-    // The link's budget has paced these bytes, so they must not delay the next snapshots.
-    reset_sent_tick();
-    return false;
-  }
-  limited_tick_ = tick;
-  if (!link.has_queue && link.flow != LinkFlow::kDown && !link.is_window_full) {
-    plan.backlog_loss_rate =
-        static_cast<float>(get_parity_loss_rate(link, SnapshotKind::kDeferred));
-  }
-  if (backlog_->plan_delta(tick, !link.has_unsent_shards && plan.backlog_loss_rate)) {
-    plan.snapshot = {.kind = SnapshotKind::kDeferred, .baseline = backlog_->get_newest_tick()};
-  }
-  plan.extends_stream =
-      !plan.snapshot && !context_.is_shedding() && !context_.gateway.is_highly_loaded;
-  return true;
-}
-
-bool SendPolicy::is_link_marginal(const LinkState& link) const {
-  if (link.is_lossless || link.long_term_rate == 0 || link.has_event_backlog ||
-      link.alternates_paths || is_capped(link)) {
-    return false;
-  }
-  const double rate = std::max(link.rate, link.mean_rate);
-  if (rate > kMaxMarginalRate) {
-    return false;
-  }
-  if (backlog_) {
-    return backlog_->get_bytes_per_tick() == 0 || mean_snapshot_bytes_ * kMinSnapshotRate > rate;
-  }
-  // The mean lags behind snapshots that grow with each loss.
-  const bool is_stale = context_.match.get_tick() - baseline_.value_or(0) >
-                        context_.count_ticks(link.round_trip_time + kStaleBaselineMargin);
-  const double byte_count = std::max(mean_snapshot_bytes_, is_stale ? acknowledged_bytes_ : 0);
-  // A backlog has a delta in every kMinInterval ticks, which must not be far fewer than now.
-  const double max_snapshot_rate =
-      std::min<double>(kMinSnapshotRate, 2.0 * context_.tick_rate / SnapshotBacklog::kMinInterval);
-  return byte_count * max_snapshot_rate > std::max(rate, link.long_term_rate);
-}
-
 SnapshotPlan SendPolicy::choose_preferred_snapshot(const TickHistory& history,
                                                    const LinkState& link) const {
   const std::optional<Tick> baseline =
@@ -438,71 +268,6 @@ std::optional<Tick> SendPolicy::choose_variable_link_baseline(const LinkState& l
     return in_flight[in_flight.size() - 2].tick;
   }
   return baseline_;
-}
-
-Redundancy SendPolicy::choose_redundancy(const LinkState& link, const SnapshotPlan& plan,
-                                         double allowance) const {
-  if (plan.kind != SnapshotKind::kAcknowledged || link.kind != LinkKind::kSteady) {
-    return {};
-  }
-  if (limited_tick_ > *plan.baseline) {
-    return choose_full_link_redundancy(link, plan, allowance);
-  }
-  // The client may have missed more snapshots than the depth covers if its acknowledgement is
-  // overdue, or if they were too large for the path.
-  const Tick max_age =
-      context_.count_ticks(link.round_trip_time + kAcknowledgementDelay) + requested_depth_;
-  const bool is_overdue = planned_tick_ - *plan.baseline > max_age ||
-                          planned_tick_ - shrink_tick_ < kRepairCountAfterShrink;
-  const auto repair_size =
-      static_cast<std::uint16_t>(std::min<double>(allowance * kRepairShare, UINT16_MAX));
-  const auto target_size =
-      static_cast<std::uint16_t>(link.max_shard_size - kUsualMessageAndTailBytes);
-  // With long bursts of loss, repeats fill the first datagram. At 10% that lowers the view lag's
-  // p99.9 by 2 ms, for 6% more bytes.
-  const bool fills_datagram =
-      requested_depth_ > kMaxIndependentLossDepth && 2 * target_size < allowance &&
-      planned_tick_ - limited_tick_ > context_.count_ticks(kSpareBandwidthTime) &&
-      !context_.gateway.is_congested;
-  return {.depth = requested_depth_,
-          .repair_size = is_overdue       ? repair_size
-                         : fills_datagram ? target_size
-                                          : std::uint16_t{0},
-          .target_size = target_size,
-          .may_inherit_baseline = allowance >= SendBudget::kInitialRate / context_.tick_rate};
-}
-
-Redundancy SendPolicy::choose_full_link_redundancy(const LinkState& link, const SnapshotPlan& plan,
-                                                   double allowance) const {
-  // A cap has no queue, so a large snapshot leaves at once, and is the better repair of an outage.
-  // Without loss, chained snapshots save more.
-  if (is_capped(link) && (link.is_lossless || !link.has_low_loss)) {
-    return {};
-  }
-  // Each chunk is in two snapshots at least, because a large one takes long to solve for.
-  const int min_depth = std::countr_zero(attempts_ & (attempts_ - 1)) + 1;
-  const auto max_depth = static_cast<int>(context_.count_ticks(kFullLinkRepeatDuration));
-  const int depth = requested_depth_ == 0 ? max_depth : std::min<int>(requested_depth_, max_depth);
-  const bool needs_repair = planned_tick_ - *plan.baseline >
-                            context_.count_ticks(link.flight_time + kMaxUndecodedDuration);
-  // Only the gap between two shards can show that the link has become faster.
-  const bool measures_capacity =
-      link.is_capacity_stale && !is_capped(link) && planned_tick_ % kCapacityProbeInterval == 0;
-  const auto datagram_size = static_cast<double>(link.max_shard_size - kUsualMessageAndTailBytes);
-  const double size = !plan.is_required && (needs_repair || measures_capacity)
-                          ? std::max(datagram_size, allowance) * kFullLinkRepairFactor
-                          : allowance * kRepairShare;
-  return {.depth = static_cast<std::uint8_t>(std::max(min_depth, depth)),
-          .repair_size = static_cast<std::uint16_t>(std::min<double>(size, UINT16_MAX))};
-}
-
-bool SendPolicy::needs_duplicate(const LinkState& link, const SnapshotPlan& plan,
-                                 double allowance) const {
-  return plan.redundancy.depth != 0 && plan.redundancy.depth <= kMaxIndependentLossDepth &&
-         link.loss_rate > kMinDuplicateLossRate && !link.alternates_paths &&
-         (planned_tick_ + context_.rate_phase) % kDuplicateInterval == 0 &&
-         2 * mean_snapshot_bytes_ < allowance && !context_.is_shedding() &&
-         !context_.gateway.is_congested;
 }
 
 double SendPolicy::get_allowance(const LinkState& link, bool is_recovery) const {

@@ -50,10 +50,17 @@ class SendPolicy {
   [[nodiscard]] LinkStatus get_link_status(const LinkState& link) const;
 
  private:
+  // A baseline is stale if it is this much older than the round trip explains.
+  static constexpr Duration kStaleBaselineMargin = 400ms;
+  // What jitter and the waits for the next input and tick usually add to the age of a baseline.
+  static constexpr Duration kAcknowledgementDelay = 50ms;
+
   // Forgets the snapshots in flight and their bytes, so that they do not delay the next one.
   void reset_pacing();
   void plan_snapshot(const TickHistory& history, const LinkState& link, Tick scheduled_tick,
                      SendPlan& plan);
+  // Requires that the snapshot of `plan` is decided.
+  void plan_events(const LinkState& link, std::optional<Tick> oldest_event_tick, SendPlan& plan);
   // Starts, continues or ends the backlog. Returns false if there is none.
   bool plan_backlog(const TickHistory& history, const LinkState& link, SendPlan& plan);
   // True if the link loses datagrams, and has no room to send a change more than once.
@@ -62,6 +69,7 @@ class SendPolicy {
   [[nodiscard]] SnapshotPlan choose_preferred_snapshot(const TickHistory& history,
                                                        const LinkState& link) const;
   [[nodiscard]] std::optional<Tick> choose_variable_link_baseline(const LinkState& link) const;
+  [[nodiscard]] static double get_parity_loss_rate(const LinkState& link, SnapshotKind kind);
   [[nodiscard]] Redundancy choose_redundancy(const LinkState& link, const SnapshotPlan& plan,
                                              double allowance) const;
   // For a link that has lacked room since the baseline, and so skips ticks.
