@@ -272,6 +272,34 @@ TEST_F(WebSocketGatewayTest, DropsDatagramsBehindABacklogAndResumesAfterIt) {
   }));
 }
 
+TEST_F(WebSocketGatewayTest, BacklogDropsNoLaterShardOfASnapshotWhoseFirstHasPassed) {
+  start_gateway({.timeout = 1h});
+  WebSocketStream& stream = open_admitted_stream();
+  expect_downlink(stream, make_datagram(PacketType::kFirstShard));
+  const auto send_until_dropped = [&](const std::vector<Bytes>& datagrams, std::uint64_t count) {
+    const std::uint64_t expected_count = gateway->get_stats().dropped_datagram_count + count;
+    return wait_until([&] {
+      for (const Bytes& datagram : datagrams) {
+        send_from_worker(datagram);
+      }
+      return gateway->get_stats().dropped_datagram_count >= expected_count;
+    });
+  };
+  const Bytes filler = make_datagram(PacketType::kServerData, kMaxDatagramBytes);
+  const Bytes shard = make_datagram(PacketType::kLaterShard);
+  ASSERT_TRUE(send_until_dropped(std::vector(8, filler), 1));
+  // More than the relay's socket holds, so the gateway has read a shard during the backlog.
+  ASSERT_TRUE(send_until_dropped({shard, filler, filler, filler}, 300));
+  EXPECT_TRUE(wait_until([&] {
+    while (const std::optional<ByteSpan> payload = stream.receive()) {
+      if (std::ranges::equal(*payload, shard)) {
+        return true;
+      }
+    }
+    return false;
+  }));
+}
+
 TEST_F(WebSocketGatewayTest, ErrorNamesAPortThatIsInUse) {
   start_gateway();
   EXPECT_THAT(WebSocketGateway::start(std::array{address}).get_status().get_message(),

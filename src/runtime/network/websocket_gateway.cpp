@@ -261,11 +261,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void relay_datagram(std::size_t size) {
-    if (is_pending_ &&
-        get_packet_type(ByteSpan(datagram_).first(size)) >= PacketType::kServerData) {
+    const PacketType type = get_packet_type(ByteSpan(datagram_).first(size));
+    if (is_pending_ && type >= PacketType::kServerData) {
       register_session();
     }
-    if (has_standing_backlog()) {
+    // A loss would waste the snapshot's earlier shards. The worker limits the bytes in flight.
+    const bool continues_snapshot = has_passed_first_shard_ && (type == PacketType::kLaterShard ||
+                                                                type == PacketType::kReportedShard);
+    const bool is_dropped = has_standing_backlog() && !continues_snapshot;
+    if (type == PacketType::kFirstShard) {
+      has_passed_first_shard_ = !is_dropped;
+    }
+    if (is_dropped) {
       ++gateway_.dropped_datagram_count;
       read_datagram();
       return;
@@ -293,6 +300,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::steady_timer timer_;
   TimePoint deadline_;
   TimePoint backlog_start_time_;
+  bool has_passed_first_shard_ = false;  // Of the newest snapshot.
   bool is_pending_ = true;
   std::list<Connection*>::iterator pending_position_;
   std::size_t pending_message_count_ = 0;
