@@ -26,9 +26,6 @@ constexpr Duration kMinExtendedTransferAge = 800ms;
 // A delta of a backlog has two shards from this size on. Only the gap between two shards shows that
 // the link has become faster.
 constexpr std::size_t kMinSplitDeltaBytes = 400;
-// Two shards of this size and the events of a tick fit a queue that holds one ordinary datagram.
-// A pair fills more of a tick than one large shard, and its gap shows the link's capacity.
-constexpr std::size_t kMaxPairedShardBytes = 440;
 
 ShardLayout plan_shards(std::size_t payload_size, std::size_t datagram_size) {
   if (payload_size <= get_max_unsplit_size(datagram_size)) {
@@ -146,16 +143,10 @@ std::optional<SentSnapshot> ClientLink::send_snapshot(const ServerMessage& messa
   Bytes& payload = gateway_->scratch.message;
   payload.clear();
   write_server_message(message, payload);
-  const std::size_t message_size = payload.size();
   payload.insert(payload.end(), snapshot.begin(), snapshot.end());
   ShardLayout layout = plan_shards(payload.size(), get_datagram_size());
   if (!layout.is_valid()) {
     return std::nullopt;
-  }
-  // The first shard, which has at least half the maximum size, must contain the whole message.
-  if (layout.data_count > 1 && prefers_shard_pairs() && 2 * message_size <= kMaxPairedShardBytes &&
-      payload.size() <= kMaxShardsPerBlock * kMaxPairedShardBytes) [[unlikely]] {
-    layout = ShardLayout::plan(payload.size(), kMaxPairedShardBytes);
   }
   const std::size_t parity_count = std::max<std::size_t>(
       choose_parity_count(layout.data_count, plan.parity_loss_rate), plan.min_parity_count);
@@ -211,12 +202,6 @@ std::size_t ClientLink::get_shard_limit(TimePoint now) const {
   return std::max(transfer_.shard_count, 2 * layout.data_count);
 }
 
-// On a faster link, two small shards per tick would be too little.
-bool ClientLink::prefers_shard_pairs() const {
-  return burst_limit_.is_queue_minimal(estimator_.get_shard_loss_rate()) &&
-         budget_.get_rate() < SendBudget::kInitialRate;
-}
-
 void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now) {
   DatagramSink& sink = get_sink();
   Bytes& header = gateway_->scratch.shard_header;
@@ -227,10 +212,7 @@ void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now
     payload_size = static_cast<std::uint32_t>(payload.size());
   }
   std::size_t& index = transfer_.next_index;
-  const std::size_t shard_limit = ignores_budget ? transfer_.shard_count : get_shard_limit(now);
-  const bool is_pair = !ignores_budget && prefers_shard_pairs() &&
-                       transfer_.layout.get_shard_size() <= kMaxPairedShardBytes;
-  const std::size_t end_index = is_pair ? std::min(shard_limit, index + 2) : shard_limit;
+  const std::size_t end_index = ignores_budget ? transfer_.shard_count : get_shard_limit(now);
   // A relay's window reopens only with a report.
   const bool is_reported = index > 0 && (now - transfer_.start_time >= kMinReportedTransferAge ||
                                          is_relay_address(*address_));
@@ -240,7 +222,7 @@ void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now
   for (bool continues = ignores_budget || index == 0 || budget_.check_credit(now + max_queue);
        continues; ++index) {
     continues = index + 1 < end_index &&
-                (ignores_budget || (is_pair && index == 0 && budget_.has_credit(now)) ||
+                (ignores_budget ||
                  budget_.check_credit_after(
                      wire_size, now, index + 1 < min_count ? BurstLimit::kMaxQueue : max_queue));
     header.clear();
@@ -258,7 +240,7 @@ void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now
     cipher_.seal(std::exchange(type, PacketType::kLaterShard), datagram);
     record_send(datagram.size(), now);
   }
-  transfer_.shard_count = std::max(transfer_.shard_count, std::min(index + 1, shard_limit));
+  transfer_.shard_count = std::max(transfer_.shard_count, std::min(index + 1, end_index));
 }
 
 std::size_t ClientLink::send_path_probe(bool is_search_allowed, TimePoint now) {

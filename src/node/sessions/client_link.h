@@ -107,7 +107,6 @@ class ClientLink {
                      TimePoint now);
   // Returns the number of shards after which the transfer ends, unless the client completes it.
   [[nodiscard]] std::size_t get_shard_limit(TimePoint now) const;
-  [[nodiscard]] bool prefers_shard_pairs() const;
   void send_burst(ByteSpan payload, bool ignores_budget, TimePoint now);
   // Accounts for the datagram that was sealed last.
   void record_send(std::size_t size, TimePoint now);
