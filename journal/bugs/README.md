@@ -304,6 +304,10 @@
 - [`UdpClient` could not search for replicas](udp-client-cannot-search.md)
 - [Bots on real processes bypassed the client's transport](bots-bypass-transport.md)
 - [A client whose replicas were all replaced resumed after more than 2 s](slow-replica-search.md)
+- [The WebSocket gateway dropped the shards of a large view (partly open)](gateway-drops-shards.md)
+- [A thin link with a short queue gets fewer than 20 snapshots per second (open)](thin-link-short-queue.md)
+- [A path whose MTU shrinks freezes the view for a round trip (open)](shrinking-path.md)
+- [A view above 1.5 MB ends its session (open)](view-above-payload-limit.md)
 - [A leak in a C# or Godot game removed an innocent player](leak-removes-player.md)
 - [After an unannounced restore, a chosen id was `not_found` or started a second match](unannounced-restore.md)
 - [Three protocols had changed since 746c1906 without a new version](unraised-protocol-versions.md)

@@ -35,7 +35,7 @@ constexpr auto kReasonTexts = std::to_array<ReasonText>({
     {"connect_timed_out", "No server admitted the client within the connect timeout."},
     {"closed_by_client", "The client closed the connection."},
     {"protocol_error", "The client cannot decode the server's data, or its inputs have a gap."},
-    {"view_too_large", "A snapshot of this client's view exceeds the limit of 1,024 datagrams."},
+    {"view_too_large", "A snapshot of this client's view exceeds the limit of 1.5 MB."},
     {"path_mtu_too_small", "The network path drops UDP datagrams of 768 bytes, the minimum size."},
     {"match_failed", "The match was aborted, and its last saved events may not have arrived."},
 });
