@@ -404,3 +404,4 @@
 - [A handover right after its successor's load did not wait for the clients (partly open)](handover-right-after-load.md)
 - [Play stops if the link between the last two machines is too slow (open)](two-machines-on-a-slow-link.md)
 - [One large tick caused an endless series of takeovers](large-frame-takeover-loop.md)
+- [A periodic pass hid a restore from its node](pass-hides-lost-heartbeat.md)

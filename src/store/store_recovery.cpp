@@ -124,9 +124,12 @@ StoreState read_store_state(SqlTransaction& transaction, ClusterRow& cluster) {
 StoreState finish_reconciliation(SqlTransaction& transaction, ClusterRow& cluster,
                                  const StoreFinishReconciliation& request) {
   if (request.recovery_time == (cluster.is_recovering ? cluster.recovery_time : WallTime())) {
-    // A mode that another transaction starts meanwhile must not count this pass.
-    transaction.enqueue("UPDATE tickwire_nodes SET reconciliation_time = $2 WHERE node = $1",
-                        request.node, get_recovery_pass_time(cluster.recovery_time));
+    // A mode that another transaction starts meanwhile must not count this pass. Outside the mode,
+    // the pass may be of the previous database until the node has checked its heartbeat here.
+    transaction.enqueue(R"(UPDATE tickwire_nodes SET reconciliation_time = $2
+                           WHERE node = $1 AND heartbeat_time >= $3)",
+                        request.node, get_recovery_pass_time(cluster.recovery_time),
+                        cluster.is_recovering ? WallTime() : cluster.recovery_time);
   }
   if (!cluster.is_recovering) {
     return {.prune_watermark = cluster.prune_watermark,

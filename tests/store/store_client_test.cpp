@@ -177,6 +177,23 @@ TEST_F(SqliteStoreTest, PassOfAnOlderNodeCountsIfItStartedInRecoveryMode) {
   }
 }
 
+TEST(MemoryStoreTest, PassAfterTheEndOfRecoveryModeHidesNoLostHeartbeat) {
+  WallTime now(48h);
+  MemoryStore store([&] { return now += 1ms; });
+  ASSERT_TRUE(store.execute(StoreHeartbeat{"a", 1, {}}).is_ok());
+  const Bytes backup = store.create_backup();
+  const ConfirmedHeartbeat heartbeat{"a", 1,
+                                     store.execute(StoreHeartbeat{"a", 1, {}})->heartbeat_time};
+  store.restore_backup(backup);
+  ASSERT_TRUE(store.execute(StoreSetRecoveryMode{true}).is_ok());
+  ASSERT_TRUE(store.execute(StoreSetRecoveryMode{false}).is_ok());
+
+  // The previous database has confirmed the reports of this pass.
+  ASSERT_TRUE(store.execute(StoreFinishReconciliation{"a"}).is_ok());
+  EXPECT_TRUE(store.execute(StoreGetMatch{"m", {}, heartbeat})->is_recovering);
+  EXPECT_TRUE(store.execute(StoreHeartbeat{"a", 1, {}, 10s, heartbeat})->is_recovering);
+}
+
 TEST(MemoryStoreTest, RestoresBackupsAndRefusesWritesWhileFull) {
   MemoryStore store([] { return WallTime(1h); });
   const auto register_match = [&](const char* match_id) {
