@@ -405,3 +405,4 @@
 - [Play stops if the link between the last two machines is too slow (open)](two-machines-on-a-slow-link.md)
 - [One large tick caused an endless series of takeovers](large-frame-takeover-loop.md)
 - [A periodic pass hid a restore from its node](pass-hides-lost-heartbeat.md)
+- [A takeover listed two standbys on one machine](takeover-lists-one-machine-twice.md)

@@ -274,8 +274,12 @@ const ReplicationStream* Takeover::prepare_learner(TimePoint now) {
     learner_deadline_ = now + kLearnerTimeout;
     learners_.exclude_machine(state_.config.primary.worker, now);
   }
-  learners_.remove_learners(
-      [](const ReplicationStream& learner) { return !learner.is_sufficient(); }, now);
+  // Under rule D4, the search may have run while the other standby was left out.
+  const auto is_unusable = [&](const ReplicationStream& learner) {
+    return !learner.is_sufficient() ||
+           (peer_ && is_on_same_machine(peer_->endpoint, learner.get_endpoint()));
+  };
+  learners_.remove_learners(is_unusable, now);
   if (learners_.size() == 0) {
     learners_.search_learner(peer_ ? &peer_->endpoint : nullptr, now);
     return nullptr;

@@ -187,6 +187,10 @@ INSTANTIATE_TEST_SUITE_P(Files, FormerFailureTest,
                                          "throttled_primary_after_crash"),
                          [](const auto& test) { return test.param; });
 
+TEST(SweepSeedTest, TakeoverListsNoLearnerBesideAStandbyThatAnswersAgain) {
+  expect_no_failure(read_open_fault("sweep_72001635"), "two replicas on one machine", 1);
+}
+
 TEST(LossyPathTest, LargeFramesCrossALongAndLossyPath) {
   expect_no_failure(read_open_fault("large_frames_on_lossy_path"), "", 10);
 }
