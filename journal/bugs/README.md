@@ -394,6 +394,7 @@
 - [A waiting read of events took twice its time limit](shared-read-exceeds-time-limit.md)
 - [A node stayed deregistered after a reload of the right keys](reloaded-node-stays-deregistered.md)
 - [On a busy worker, a tick that awaited another thread counted as a crash](job-thread-wait-counts-as-hang.md)
+- [A mostly idle thread delayed the timeout of a deadlocked tick by seconds](background-thread-excuses-deadlock.md)
 - [A read error at one start deleted the voters' entries for good](read-error-deletes-voter-entries.md)
 - [Creations that waited for the store blocked those with generated ids](registrations-take-capacity.md)
 - [A node that was moved to another cluster kept its former peers](moved-node-keeps-peers.md)

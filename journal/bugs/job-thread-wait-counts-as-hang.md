@@ -5,8 +5,8 @@ of 1 s on three primaries in turn, which aborted the match.
 
 **Cause.** The timeout [excluded only the main thread's wait for a core](core-wait-counts-as-hang.md), and that thread was asleep.
 
-**Fix.** If job threads are runnable at the timeout, the game's own time is its CPU time divided by their number. Summing the threads' waits would miss
-those that have exited, and would read a file per thread in every late tick. Threads with a lower priority than a late tick's do not count, so a background
+**Fix.** In each 20 ms that [end with runnable threads](background-thread-excuses-deadlock.md), the game's own time is its CPU time divided by their number.
+Summing the threads' waits would miss those that have exited. Threads with a lower priority than a late tick's do not count, so a background
 thread or a level load still excuses no deadlock.
 
 **Cost.** On a saturated core, a deadlock beside a busy thread of normal priority is ended as late as a loop is.

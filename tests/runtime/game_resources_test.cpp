@@ -200,6 +200,34 @@ TEST_F(GameResourcesTest, WaitOfALateRequestIncludesThatOfAJobThread) {
   EXPECT_TRUE(wait_until([&] { return process->read_cpu_wait() >= 300ms; }));
 }
 
+// A background thread that wakes at the timeout must not excuse a deadlock.
+TEST_F(GameResourcesTest, WaitOfALateRequestExcludesTheSleepBeforeAThreadWakes) {
+  const WakeupEvent wakeup;
+  load_game([&](MatchSetup& setup) {
+    setup.relevance = std::make_shared<CallbackRule>([&] {
+      std::thread([&] {
+        *shared_value = getpid();
+        std::ignore = wakeup.wait_until(read_monotonic_clock() + 1h);
+        *shared_value = 0;
+        consume_cpu_time(1h);
+      }).join();
+    });
+  });
+  send_selection_request();
+  ASSERT_TRUE(wait_until([&] {
+    return !process->poll_response({}) && *shared_value != 0 &&
+           list_runnable_threads(*shared_value).empty();
+  }));
+  process->lower_priority();
+  std::this_thread::sleep_for(300ms);
+  const TimePoint check_time = read_monotonic_clock();
+  process->lower_priority();
+  wakeup.notify();
+  ASSERT_TRUE(wait_until([&] { return *shared_value == 0; }));
+  const Duration wait = process->read_cpu_wait();
+  EXPECT_LE(wait, read_monotonic_clock() - check_time);
+}
+
 using GameProcessKnownIssueTest = GameResourcesTest;
 
 TEST_F(GameProcessKnownIssueTest, ThreadFromALoadGetsTheNormalNiceValueWithoutPrivileges) {

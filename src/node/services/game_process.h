@@ -32,7 +32,8 @@ class GameProcess {
   // request is unanswered. `send_request` does not copy a request that starts there.
   [[nodiscard]] virtual std::shared_ptr<std::byte> share_message_buffer() { return nullptr; }
 
-  // Leaves the game about a tenth of a busy core until it has answered.
+  // Leaves the game about a tenth of a busy core until it has answered. Call it periodically until
+  // then, because each further call takes a sample for `read_cpu_wait`.
   virtual void lower_priority() {}
   [[nodiscard]] virtual Duration read_cpu_time() const { return {}; }
   // Returns the time for which the game has been runnable but not running: since `lower_priority`

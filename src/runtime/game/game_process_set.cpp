@@ -65,7 +65,7 @@ class GameProcessSet::Process final : public GameProcess {
 
   void send_request(ByteSpan request, bool is_awaited) override {
     set_unanswered(true);
-    late_start_.reset();
+    late_request_.reset();
     if (end_.is_ok() && request.size() > kMaxGameMessageBytes) {
       end_ = make_error(StatusCode::kInternal, "the match's state exceeds {} bytes",
                         kMaxGameMessageBytes);
@@ -121,9 +121,10 @@ class GameProcessSet::Process final : public GameProcess {
   }
 
   void lower_priority() override {
-    if (!late_start_) {
-      late_start_ = {std::chrono::steady_clock::now(), read_cpu_time(), read_main_thread_wait()};
-      job_wait_ = {};
+    if (late_request_) {
+      sample_cpu_wait();
+    } else {
+      late_request_ = {read_main_thread_wait(), std::chrono::steady_clock::now(), read_cpu_time()};
     }
     if (set_.can_raise_priority_ && pid_ > 0 && !has_low_priority_) {
       has_low_priority_ =
@@ -135,12 +136,13 @@ class GameProcessSet::Process final : public GameProcess {
     return pid_ > 0 ? read_process_cpu_time(pid_) : 0s;
   }
 
-  // A late tick counts the main thread or its job threads, and a load the thread that has waited
+  // A late tick counts the main thread and its job threads, and a load the thread that has waited
   // longest. Reads files of /proc.
   [[nodiscard]] Duration read_cpu_wait() const override {
-    if (late_start_) {
-      job_wait_ = std::max(job_wait_, estimate_job_wait());
-      return std::max(read_main_thread_wait() - late_start_->main_thread_wait, job_wait_);
+    if (late_request_) {
+      sample_cpu_wait();
+      return std::max({read_main_thread_wait() - late_request_->earlier_main_thread_wait,
+                       late_request_->sampled_wait, Duration()});
     }
     Duration max_wait{};
     for (const std::filesystem::path& thread : list_thread_directories(pid_)) {
@@ -150,24 +152,30 @@ class GameProcessSet::Process final : public GameProcess {
   }
 
  private:
-  // The state at a request's first `lower_priority`.
-  struct LateStart {
-    std::chrono::steady_clock::time_point time;
-    Duration cpu_time;
-    Duration main_thread_wait;
+  // A request that has had a `lower_priority`.
+  struct LateRequest {
+    Duration earlier_main_thread_wait;
+    std::chrono::steady_clock::time_point sample_time;
+    Duration sample_cpu_time;
+    Duration sampled_wait{};
   };
 
-  // The kernel forgets the wait of a thread that has exited, so this derives it from the CPU time
-  // per runnable job thread. A thread with a lower priority than a late tick's is background work,
-  // whose wait must not excuse a deadlock.
-  [[nodiscard]] Duration estimate_job_wait() const {
+  // The kernel reports a wait only after it has ended, and forgets that of a thread that has
+  // exited. So this derives the wait since the last sample from the CPU time per runnable thread.
+  // A thread with a lower priority than a late tick's is background work, whose wait must not
+  // excuse a deadlock.
+  void sample_cpu_wait() const {
     const int max_nice_value = get_late_tick_nice_value(get_own_nice_value());
-    const auto job_count = std::ranges::count_if(list_runnable_threads(pid_), [&](pid_t thread_id) {
-      return thread_id != pid_ && getpriority(PRIO_PROCESS, thread_id) <= max_nice_value;
+    const auto thread_count = std::ranges::count_if(list_runnable_threads(pid_), [&](pid_t id) {
+      return getpriority(PRIO_PROCESS, id) <= max_nice_value;
     });
-    return job_count == 0 ? Duration()
-                          : std::chrono::steady_clock::now() - late_start_->time -
-                                (read_cpu_time() - late_start_->cpu_time) / job_count;
+    const auto now = std::chrono::steady_clock::now();
+    const Duration cpu_time = read_cpu_time();
+    const Duration interval = now - std::exchange(late_request_->sample_time, now);
+    const Duration used_time = cpu_time - std::exchange(late_request_->sample_cpu_time, cpu_time);
+    if (thread_count > 0) {
+      late_request_->sampled_wait += interval - used_time / thread_count;
+    }
   }
 
   [[nodiscard]] Duration read_main_thread_wait() const {
@@ -232,8 +240,7 @@ class GameProcessSet::Process final : public GameProcess {
   bool is_unanswered_ = false;
   bool has_low_priority_ = false;
   bool is_cause_unknown_ = false;  // The executing call may not have ended the process.
-  std::optional<LateStart> late_start_;
-  mutable Duration job_wait_{};  // The highest estimate since `late_start_`.
+  mutable std::optional<LateRequest> late_request_;
   Status end_;  // Not OK once the process has ended. Last, because `start` sets the others.
 };
 
