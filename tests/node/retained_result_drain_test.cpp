@@ -131,5 +131,32 @@ TEST_F(UploadTest, MatchThatEndsDuringTheDeregistrationDoesNotFailTheDrain) {
   }
 }
 
+// As with `api.drain_delay_s`, or with a delayed broadcast.
+TEST_F(UploadTest, MatchThatEndsWhileAnEmptyNodeAwaitsItsStopTimeDoesNotFailTheDrain) {
+  start_cluster({.cluster = {.node_count = 6}});
+  cluster->get_store().set_round_trip_time(20ms);
+  match = create_match("m");
+  cluster->run_for(1s);
+  SimulatedNode& node = get_node(match.standbys.at(0));
+  const auto get_local_time = [&] { return node.get_clock().to_local(cluster->get_time()); };
+  const TimePoint deadline = get_local_time() + 30s;
+  node.post_to_control_plane([](ControlPlane& control_plane, TimePoint now) {
+    control_plane.set_min_stop_time(now + 2min);
+  });
+  node.start_drain();
+  cluster->run_for(1min);
+  ASSERT_TRUE(node.get_control_plane_stats().is_empty);
+  submit_end_request(get_node_index(match.primary));
+  bool had_new_work = false;
+  EXPECT_FALSE(cluster->run_until(
+      [&] {
+        const ControlPlaneStats stats = node.get_control_plane_stats();
+        had_new_work |= !stats.is_empty;
+        return has_drain_timed_out(stats, deadline, get_local_time());
+      },
+      45s));
+  EXPECT_TRUE(had_new_work);
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -74,15 +74,15 @@ class ControlPlane::Implementation final : private PeerReceiver {
   }
 
   [[nodiscard]] ControlPlaneStats get_stats() const {
-    return final_stats_.value_or(
-        ControlPlaneStats{.outbox_file_count = outbox.get_file_count(),
-                          .pending_upload_count = outbox.get_pending_count(),
-                          .last_upload_time = outbox.get_last_upload_time(),
-                          .unacknowledged_result_count = outbox.get_unacknowledged_count(),
-                          .has_unreadable_data = outbox.has_unreadable_data(),
-                          .required_vote_count = count_required_votes(),
-                          .is_empty = is_empty(),
-                          .is_upgrading = is_upgrading()});
+    return final_stats_.value_or(ControlPlaneStats{
+        .outbox_file_count = outbox.get_file_count(),
+        .pending_upload_count = outbox.get_pending_count(),
+        .last_upload_time = std::max(outbox.get_last_upload_time(), last_empty_time_),
+        .unacknowledged_result_count = outbox.get_unacknowledged_count(),
+        .has_unreadable_data = outbox.has_unreadable_data(),
+        .required_vote_count = count_required_votes(),
+        .is_empty = is_empty(),
+        .is_upgrading = is_upgrading()});
   }
 
   // Otherwise, overlapping requests could keep a drained node from ever becoming idle.
@@ -120,6 +120,9 @@ class ControlPlane::Implementation final : private PeerReceiver {
     if (stopped_worker_count_ == context.options.worker_count || are_workers_reopened_) {
       required_votes.refresh_matches();
       update_worker_reopening();
+    }
+    if (is_empty()) {
+      last_empty_time_ = context.get_now();
     }
     const bool can_stop = refuses_requests(context.get_now());
     if (can_stop) {
@@ -164,6 +167,7 @@ class ControlPlane::Implementation final : private PeerReceiver {
   bool has_started_stopping_ = false;
   bool are_workers_reopened_ = false;
   bool is_draining_ = false;
+  TimePoint last_empty_time_ = TimePoint::min();
   bool is_deregistering_ = false;
   // From the start of the deregistration. Later records come from other nodes, which report them.
   std::optional<ControlPlaneStats> final_stats_;

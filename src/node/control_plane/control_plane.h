@@ -17,7 +17,8 @@ class NodeRecordPool;
 struct ControlPlaneStats {
   std::size_t outbox_file_count = 0;
   std::size_t pending_upload_count = 0;  // Outbox files whose data the store may lack.
-  // While uploads are pending: when the store last accepted a part of one.
+  // While uploads are pending: when the store last accepted a part of one, or when a stopping node
+  // was last empty.
   TimePoint last_upload_time = TimePoint::min();
   // During a drain: the results that a restore of the store would need from this disk.
   std::size_t unacknowledged_result_count = 0;
