@@ -23,6 +23,14 @@ auto is_finding(Severity severity, const std::string& text) {
   return testing::FieldsAre(severity, "cluster_layout", testing::HasSubstr(text));
 }
 
+TEST(LayoutCheckTest, DoesNotJudgeABuildOfAnotherProtocolVersion) {
+  const WorkerEndpoint endpoint{.node = "old", .machine = "old"};
+  NodeRecord record{.control_plane = endpoint, .build = "b", .workers = {{endpoint}}};
+  record.versions = {};
+  EXPECT_THAT(describe_cluster_layout(NodeList({std::make_shared<const NodeRecord>(record)})),
+              is_finding(Severity::kWarning, R"("b" runs only on nodes of another version)"));
+}
+
 TEST(LayoutCheckTest, NamesTheFailuresThatAQuorumSurvives) {
   EXPECT_THAT(describe_layout("aa"), is_finding(Severity::kWarning, "no machine"));
   EXPECT_THAT(describe_layout("aaaa"), is_finding(Severity::kWarning, "one machine"));

@@ -44,6 +44,13 @@ Finding describe_cluster_layout(const NodeList& nodes) {
                   fmt::format("{} machines in {} zones{}", counts.machine_count, counts.zone_count,
                               builds.empty() ? ". No machine hosts matches" : "")};
   for (const std::string& build : builds) {
+    if (nodes.get_build_counts(build).machine_count == 0) {
+      finding.severity = Severity::kWarning;
+      finding.message += fmt::format(
+          R"(. Build "{}" runs only on nodes of another version, whose `doctor` checks its layout)",
+          build);
+      continue;
+    }
     const Finding part = describe_build_layout(nodes.get_layout(build));
     finding.severity = part.severity == Severity::kOk ? finding.severity : part.severity;
     finding.message += fmt::format(
