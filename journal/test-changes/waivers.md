@@ -41,7 +41,7 @@ One build had all five waivers removed, and ran the sweep seeds 1 to 8,000. 17 m
 | Promise | Verdict |
 | --- | --- |
 | Not all disks of a match are rolled back | The [proof](../end-on-old-disks.md) holds. It is now A9. |
-| A1, A2 | The proofs cover only holders that are down or silent. Recovery mode and acknowledgements on disk have since removed most other cases, and the README lists the rest. One was only in the failure model, although 0.4.0 avoided it: a reused id names the earlier match after a restore. **It is a known issue again**, with `ReusedIdKnownIssueTest`. No fix was tried. |
+| A1, A2 | The proofs cover only holders that are down or silent. Recovery mode and acknowledgements on disk have since removed most other cases, and the README lists the rest. A reused id seemed to name the earlier match after a restore. That test pruned after a minute, but `store prune` refuses less than a day, for which [the later match takes the id](../bugs/restored-pruned-row.md). |
 | A3, A4 | They hold for a design without a coordinator: a silent majority may have ended the match. What a healthy primary could still do is open, in `MassFailureTest`. |
 | A5, A6 | Not proved, since a standby could restore in advance. Their cases keep their expected failures and their entries, and the failure model now says so. |
 | A level that crashes in every new load | Undone: the match plays on. |

@@ -86,8 +86,8 @@ TEST_F(StoreLossTest, RowAloneDoesNotConfirmACreation) {
             StatusCode::kUnavailable);
 }
 
-// The restored row owns the id again, so a request must name the later incarnation.
-// The restored store has the pruned match "m", and `match` is the later one with that id.
+// The restored store has the pruned match "m", and `match` is the later one with that id. The prune
+// is sooner than kMinPruneAge allows, so the restored row owns the id again.
 class ReusedIdTest : public StoreLossTest {
  protected:
   void SetUp() override {
@@ -112,14 +112,6 @@ TEST_F(ReusedIdTest, MatchThatReusedAPrunedIdIsReadableByItsIncarnationAfterARes
       .match_id = "m", .first_sequence = live_events.size(), .incarnation = match.incarnation});
   ASSERT_FALSE(page.events.empty());
   EXPECT_EQ(page.events.front().event, live_events.back());
-}
-
-using ReusedIdKnownIssueTest = ReusedIdTest;
-
-TEST_F(ReusedIdKnownIssueTest, IdNamesTheLaterMatchAfterARestore) {
-  cluster->run_for(20s);
-  const Incarnation incarnation = call<MatchStatus>(GetMatchRequest{"m"}).summary.incarnation;
-  expect_known_failure([&] { EXPECT_EQ(incarnation, match.incarnation); });
 }
 
 TEST_F(StoreLossTest, UndeletableFileDoesNotReserveAPrunedId) {
