@@ -407,3 +407,6 @@
 - [One large tick caused an endless series of takeovers](large-frame-takeover-loop.md)
 - [A periodic pass hid a restore from its node](pass-hides-lost-heartbeat.md)
 - [A takeover listed two standbys on one machine](takeover-lists-one-machine-twice.md)
+- [A drain that only waited for a broadcast exited with status 3](drain-times-out-while-waiting.md)
+- [During an upgrade, `doctor` said that the old build ran on no machine](doctor-counts-no-old-machines.md)
+- [A level that reached the memory limit crashed the ticks](oversized-level-crashes-ticks.md)

@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <list>
 #include <thread>
 
 #include "match/crash_key.h"
@@ -64,12 +65,13 @@ class GameResourcesTest : public testing::Test {
     return process->poll_response(kTestTimeout).value().get_status();
   }
 
-  // Has the game call its relevance rule once.
-  void send_selection_request() {
+  // Has the game call its relevance rule once. `prepare_game` runs after the game's start.
+  void send_selection_request(const std::function<void()>& prepare_game = [] {}) {
     Bytes world;
     ByteWriter writer(world);
     WorldAccess::save((*Match::create(make_test_game(), make_test_spec()))->get_world(), writer);
     ASSERT_TRUE(call_game(StartGameRequest{}).is_ok());
+    prepare_game();
     SelectObjectsRequest request{.world = world};
     add_viewer(request.viewers, 0);
     process->send_request(serialize(GameRequest(request)), /*is_awaited=*/false);
@@ -287,6 +289,34 @@ TEST_F(GameResourcesTest, DaemonEndsWithItsGameAndNotWithAnother) {
   process.reset();
   EXPECT_TRUE(wait_until([&] { return kill(*shared_value, 0) != 0; }));
 }
+
+#ifdef NDEBUG  // A sanitizer's allocator ends the process at the limit.
+TEST_F(GameResourcesTest, LevelLoadThatUsesUpTheMemoryLeavesAReserveForOtherThreads) {
+  load_game(
+      [&](MatchSetup& setup) {
+        setup.relevance =
+            std::make_shared<CallbackRule>([] { static const Bytes kBuffer(8 << 20); });
+        setup.load_level = [this](const std::string& /*name*/) -> Result<std::unique_ptr<Level>> {
+          std::list<std::array<char, 1000>> blocks;
+          try {
+            while (true) {
+              blocks.emplace_back();
+            }
+          } catch (const std::bad_alloc&) {
+            *shared_value = 1;
+            std::this_thread::sleep_for(1h);
+            throw;
+          }
+        };
+      },
+      {.memory_limit_bytes = 200 << 20});
+  send_selection_request([&] {
+    ASSERT_TRUE(call_game(LoadLevelRequest{{.requested = {1, "harbour"}}}).is_ok());
+    ASSERT_TRUE(wait_until([&] { return *shared_value == 1; }));
+  });
+  EXPECT_EQ(process->poll_response(kTestTimeout).value().get_status().get_message(), "");
+}
+#endif
 
 // The end of the process causes a failover, whereas an error of the rule aborts the match.
 TEST_F(GameResourcesTest, FailedAllocationInARelevanceRuleEndsTheProcess) {

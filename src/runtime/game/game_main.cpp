@@ -4,6 +4,7 @@
 
 #include "match/game_exception.h"
 #include "runtime/game/load_threads.h"
+#include "runtime/game/memory_limit.h"
 #include "runtime/system/system.h"
 
 namespace tickwire {
@@ -12,6 +13,9 @@ void serve_game(const GameDefinition& game, WorkerConnection& connection,
                 Duration extra_load_cost) {
   if (std::get_new_handler() == nullptr) {
     std::set_new_handler([] {
+      if (LoadThreads::may_compete_with_level_load() && use_memory_reserve()) {
+        return;
+      }
       has_allocation_failed = true;
       throw std::bad_alloc();
     });
@@ -37,6 +41,7 @@ void serve_game(const GameDefinition& game, WorkerConnection& connection,
     } else {
       response = server.handle_request(**request);
     }
+    release_memory_reserve();
     connection.exit_if_allocation_failed(server);
     connection.send_response(response);
   }

@@ -12,6 +12,16 @@
 #include "runtime/system/system.h"
 
 namespace tickwire {
+namespace {
+
+std::atomic<bool> has_started_level_load = false;
+thread_local bool is_level_thread = false;
+
+}  // namespace
+
+bool LoadThreads::may_compete_with_level_load() {
+  return has_started_level_load && !is_level_thread;
+}
 
 LoadThreads::LoadThreads() : normal_nice_value_(get_own_nice_value()) {}
 
@@ -49,6 +59,7 @@ void LoadThreads::run_load(std::uint32_t earlier_request_count,
 
 LoadedLevel LoadThreads::run_level_load(const std::function<LoadedLevel()>& load) {
   const int nice_value = get_load_nice_value(normal_nice_value_, /*earlier_request_count=*/0);
+  has_started_level_load = is_level_thread = true;
   std::unique_lock lock(mutex_);
   level_thread_ids_.insert(gettid());
   lock.unlock();

@@ -27,6 +27,10 @@ class LoadThreads {
   // running.
   LevelLoad make_level_load(std::function<LoadedLevel()> load);
 
+  // Returns whether a level load, other than the caller, may have used up the process's memory. The
+  // allocator can keep that memory mapped after the load's end. Any thread may call this.
+  [[nodiscard]] static bool may_compete_with_level_load();
+
  private:
   LoadedLevel run_level_load(const std::function<LoadedLevel()>& load);
 

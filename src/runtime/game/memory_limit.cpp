@@ -3,10 +3,16 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <atomic>
 #include <fstream>
 
 namespace tickwire {
 namespace {
+
+constexpr std::uint64_t kReserveDivisor = 4;
+
+rlimit initial_limit{};  // Of a game's process.
+std::atomic<bool> is_reserve_in_use = false;
 
 bool has_oom_group(const std::filesystem::path& root_directory) {
   constexpr std::string_view kUnifiedPrefix = "0::/";
@@ -36,9 +42,30 @@ std::uint64_t read_own_memory_bytes(std::string_view label) {
 // RLIMIT_DATA, unlike RLIMIT_AS, ignores the address space that a runtime only reserves.
 void limit_memory(std::uint64_t limit_bytes) {
   if (rlimit limit{}; limit_bytes > 0 && getrlimit(RLIMIT_DATA, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max =
-        std::min<rlim_t>(limit.rlim_max, read_own_memory_bytes("VmData:") + limit_bytes);
+    const rlim_t soft_limit = read_own_memory_bytes("VmData:") + limit_bytes;
+    limit.rlim_max = std::min(limit.rlim_max, soft_limit + limit_bytes / kReserveDivisor);
+    limit.rlim_cur = std::min(limit.rlim_max, soft_limit);
     setrlimit(RLIMIT_DATA, &limit);
+    initial_limit = limit;
+  }
+}
+
+// The step is small, because a load that is still allocating gets what the caller leaves of it.
+bool use_memory_reserve() {
+  constexpr rlim_t kStepBytes = 1 << 20;
+  rlimit limit{};
+  if (initial_limit.rlim_max == 0 || getrlimit(RLIMIT_DATA, &limit) != 0 ||
+      limit.rlim_cur >= limit.rlim_max) {
+    return false;
+  }
+  limit.rlim_cur = std::min(limit.rlim_max, limit.rlim_cur + kStepBytes);
+  is_reserve_in_use = true;
+  return setrlimit(RLIMIT_DATA, &limit) == 0;
+}
+
+void release_memory_reserve() {
+  if (is_reserve_in_use.exchange(false)) {
+    setrlimit(RLIMIT_DATA, &initial_limit);
   }
 }
 

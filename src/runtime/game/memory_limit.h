@@ -9,6 +9,12 @@ namespace tickwire {
 // Limits the private memory that the calling process maps from now on. 0 sets no limit.
 void limit_memory(std::uint64_t limit_bytes);
 
+// Raises that limit by a step, up to a quarter of `limit_bytes` in all. Returns false at that
+// bound.
+[[nodiscard]] bool use_memory_reserve();
+// Undoes those steps. What is mapped stays mapped.
+void release_memory_reserve();
+
 // Judges an ended child of the calling process, whose memory it has inherited. Runtimes such as
 // Mono and Godot exit or abort at a failed allocation, and cannot report the reason.
 [[nodiscard]] bool may_have_reached_memory_limit(std::uint64_t peak_resident_bytes,
