@@ -139,7 +139,7 @@ void Outbox::add_listing(const OutboxListing& listing) {
     // If a power loss has interrupted the deletion, these files may be the only ones left.
     if (const auto entry = entries_.find(incarnation); entry == entries_.end()) {
       context_.archive.submit(
-          [incarnation = incarnation, versions = versions](ArchiveStore& store) {
+          [incarnation, versions](ArchiveStore& store) {
             return remove_outbox_files(store.get_files(), incarnation, {}, versions);
           },
           [](const Status& /*status*/) {});

@@ -189,10 +189,8 @@ void check_input_copies(const MatchHistory& history, const MatchJournal& journal
     output.last_acknowledged_tick = tick;
     const std::size_t copy_count = count_copies(
         logs, archives,
-        [&, tick = tick, time = time](const SourcedLog& copy) {
-          return find_durable_time(journal, copy, tick) <= time;
-        },
-        [tick = tick](const ArchivedEvents& archive) { return archive.last_tick >= tick; });
+        [&](const SourcedLog& copy) { return find_durable_time(journal, copy, tick) <= time; },
+        [&](const ArchivedEvents& archive) { return archive.last_tick >= tick; });
     if (copy_count < required_count) {
       output.result.add_violation(
           ViolationKind::kInputLost,
