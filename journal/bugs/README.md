@@ -410,3 +410,4 @@
 - [A drain that only waited for a broadcast exited with status 3](drain-times-out-while-waiting.md)
 - [During an upgrade, `doctor` said that the old build ran on no machine](doctor-counts-no-old-machines.md)
 - [A level that reached the memory limit crashed the ticks](oversized-level-crashes-ticks.md)
+- [Lists failed after one node on each machine had crashed](list-needs-first-node-of-machine.md)

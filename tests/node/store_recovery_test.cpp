@@ -434,6 +434,29 @@ TEST_F(IsolatedCreationTest, LossOfTheStoreAndOneOfThreeZonesStopsNoCreation) {
   EXPECT_THAT(create_generated_match(1), is_success());
 }
 
+// As when a build that runs beside another one crashes on every machine.
+TEST_F(IsolatedCreationTest, LossOfOneNodeOnEachMachineStopsNoList) {
+  for (const int first_index : {0, 1}) {
+    start_cluster({.cluster = {.node_count = 6, .nodes_per_machine = 2}});
+    cluster->run_for(3s);
+    for (int index = first_index; index < 6; index += 2) {
+      cluster->get_node(index).kill();
+    }
+    EXPECT_THAT(get_error(ListMatchesRequest{}, 1 - first_index), is_success()) << first_index;
+  }
+}
+
+TEST_F(IsolatedCreationTest, OneNodeOfEachMachineConfirmsNoMatchThatAListOmits) {
+  start_cluster({.cluster = {.node_count = 6, .nodes_per_machine = 2}});
+  cluster->run_for(3s);
+  for (const int index : {0, 2, 4}) {
+    cluster->get_node(index).set_conditions({.is_partitioned = true});
+  }
+  cluster->run_for(10s);
+  EXPECT_THAT(create_generated_match(), is_error(StatusCode::kUnavailable, "majority"));
+  EXPECT_THAT(call<MatchPage>(ListMatchesRequest{}, 5).matches, IsEmpty());
+}
+
 using ListKnownIssueTest = IsolatedCreationTest;
 
 TEST_F(ListKnownIssueTest, ListOmitsNoMatchOfAMajorityThatIsIsolatedForOverTenMinutes) {

@@ -8,12 +8,12 @@ namespace tickwire {
 // Long enough for a member in another region.
 inline constexpr Duration kCommitteeCallTimeout = 1s;
 
-// One node of each of up to nine machines, spread over the zones. A creation without the store
-// needs the answers of a quorum, and a list fails if a quorum is silent. So a list reaches a holder
-// of each confirmed record.
+// Up to nine machines, spread over the zones. A creation without the store needs the answers of all
+// nodes of a quorum, and a list fails if all nodes of a quorum are silent. So a list reaches a
+// holder of each confirmed record.
 class ListingCommittee {
  public:
-  // Must call its second argument once, with whether the member has answered.
+  // Must call its second argument once, with whether the node has answered.
   using MemberCall = std::function<void(const WorkerEndpoint&, Callback<bool>)>;
 
   explicit ListingCommittee(const ServiceContext& context);
@@ -27,11 +27,12 @@ class ListingCommittee {
 
   // A majority that is not within one of several zones, so that no zone's loss stops the lists.
   [[nodiscard]] bool is_quorum(const MemberSet& members) const;
-  void call_members(const MemberCall& call,
+  // A member has answered once all of its nodes have, or any one without `requires_all_nodes`.
+  void call_members(const MemberCall& call, bool requires_all_nodes,
                     const std::function<bool(const MemberSet&)>& is_sufficient,
                     Callback<bool> callback) const;
 
-  std::vector<WorkerEndpoint> members_;  // Control planes.
+  std::vector<std::vector<WorkerEndpoint>> members_;  // The control planes of each machine.
 };
 
 }  // namespace tickwire
