@@ -15,6 +15,7 @@ old bug put back into the transport, all 8 clients time out.
 
 **Cost.** The transport's sockets have no GRO, so loopback splits GSO messages in the node's CPU time. With all bots on that transport,
 `peak_failover` with 6 matches took 2,400 and 2,437 us per tick instead of 2,270 and 2,291, on a busy machine. A third pair was disturbed by other load. The bots' own
-CPU time was equal. Runs with `pin_cores` therefore use it for one bot in 16.
+CPU time was equal. Runs with `pin_cores` therefore use it for one bot in 16. Two further pairs then took 2,006 and 2,137 us, against 2,161 and 2,133.
+Their view lag at p99.9 was 101 and 126 ms, against 101 and 100, on a machine that was too busy to compare tails.
 
 **Test.** `TransportSocketTest.BotFallsBackToWebSocketIfUdpGetsNoAnswer`.
