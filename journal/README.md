@@ -171,6 +171,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The check of version 0.4 after its last fixes](release-check-0.4.md)
 - [The scenarios and the simulated figures of 0.5.0](release-check-0.5.md)
 - [The sweep without inferred marks](sweep-without-marks.md), and what the fixes of that time cost
+- [The failing seeds of the sweep, by cause](sweep-by-cause.md)
 - [An independent check of consensus and the store](control-plane-check.md)
 - [The independent check of the promises for 0.5](promise-check-0.5.md)
 - [Scenario files that reproduce faults, open and fixed](open-faults)

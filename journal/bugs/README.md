@@ -411,3 +411,4 @@
 - [During an upgrade, `doctor` said that the old build ran on no machine](doctor-counts-no-old-machines.md)
 - [A level that reached the memory limit crashed the ticks](oversized-level-crashes-ticks.md)
 - [Lists failed after one node on each machine had crashed](list-needs-first-node-of-machine.md)
+- [A primary played on after the abort when its partition ended](play-after-abort-when-standby-is-gone.md)

@@ -59,8 +59,10 @@ void Primary::record_member_changes(const MatchConfig& previous, TimePoint now) 
 }
 
 void Primary::update(TimePoint now) {
-  update_time_ = now;
-  if (!may_be_aborted_elsewhere()) {
+  // A pause beyond the margin of rule L8 may have hidden the start of a suspension.
+  is_suspended_ |= now - std::exchange(update_time_, now) > state_.get_unreachable_timeout() / 5;
+  is_suspended_ = may_be_aborted_elsewhere();
+  if (!is_suspended_) {
     advance_watermarks(state_, streams_, reconfiguration_.get_next_standbys(), now);
   }
   propose_finish_if_due(now);
@@ -138,13 +140,15 @@ bool Primary::can_append_frame() const {
 }
 
 // Rule L8. With a quorum, this primary would have removed a silent standby long before. The margin
-// covers the drift of the clocks, and the ticks that are on their way to the clients.
+// covers the drift of the clocks, and the ticks that are on their way to the clients. A standby
+// that turns out to be gone during a suspension may have aborted the match first, so it still
+// counts.
 bool Primary::may_be_aborted_elsewhere() const {
   const TimePoint oldest_contact_time = update_time_ - state_.get_unreachable_timeout() * 4 / 5;
   const std::size_t silent_count =
       std::ranges::count_if(streams_, [&](const ReplicationStream& stream) {
         return std::max(stream.get_progress().contact_time, start_time_) < oldest_contact_time &&
-               !stream.is_terminated() && streams_.is_listed(stream);
+               (is_suspended_ || !stream.is_terminated()) && streams_.is_listed(stream);
       });
   const auto may_vote = [&](const VoterEndpoint& witness) {
     return state_.channel.get_monitor().get_liveness(witness.id, update_time_) !=

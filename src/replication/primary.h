@@ -65,6 +65,7 @@ class Primary {
   WitnessSelector witnesses_;
   std::optional<AbortRequest> abort_request_;
   bool is_completion_unreported_ = false;
+  bool is_suspended_ = false;  // By rule L8, at the last update.
   bool was_protected_ = true;
   TimePoint start_time_;
   TimePoint update_time_;

@@ -217,6 +217,17 @@ TEST_F(MinorityTest, StopsBeforeTheMajorityAbortsOnRequest) {
   expect_no_release_after_abort();
 }
 
+// That standby may have discarded itself after it had aborted the match.
+TEST_F(MinorityTest, StaysStoppedIfTheSilentStandbyTurnsOutToBeGone) {
+  const ReplicaId standby_id = match.config.standbys.at(1).id;
+  Replica& primary = match.get_primary().replica;
+  match.run_for(9s);
+  const Tick replicated_tick = primary.get_replicated_tick();
+  primary.handle_replica_gone(standby_id, match.now);
+  match.run_for(500ms);
+  EXPECT_EQ(primary.get_replicated_tick(), replicated_tick);
+}
+
 TEST_F(MinorityTest, ResumesIfThePartitionEndsBeforeTheAbort) {
   match.run_for(9s);
   for (TestMachine& machine : match.machines) {

@@ -1,0 +1,48 @@
+# The failing seeds of the sweep, by cause
+
+This continues [sweep-without-marks.md](sweep-without-marks.md). All figures are simulated, with the arena.
+
+## Causes
+
+At 0076fc84, 40 of the 20,000 seeds from 71000000 fail.
+
+| Cause | Seeds | Outcome |
+| --- | --- | --- |
+| The primary fails while every standby loads the level | 17 | Open; see below |
+| A creation with a chosen id has no outcome | 5 | One was traced, to a loss of rows while a node is down. |
+| A drain and a stalled match wait for each other | 4 | [Fixed](bugs/drain-waits-for-stalled-match.md) |
+| Overload: a refusal above the minimum rate, or a low rate | 3 | Not traced |
+| A handover right after its successor's load | 2 | [Partly fixed](bugs/handover-right-after-load.md) |
+| A throttled primary | 2 | [Open](bugs/two-machines-on-a-slow-link.md); one was not traced. |
+| A partition starts between a record's decision and the primary's notice of it | 2 | The primary has no quorum of the record that it knows. The check counts only the new record's voters. |
+| No match is created in a run of under 3 s, with 13% loss between nodes | 2 | Not traced |
+| A wrongly declared determinism, a deferred replacement without clients, and an end that was late | 3 | Open; the last was not traced. |
+
+## Failovers that wait for a load
+
+Those 17 seeds have a load of 2 to 9 s. In 16 of them, further faults within that time remove or depose every replica that has an unused instance, and in one
+both standbys have diverged. The next tick needs a loaded game, and no machine has one, which is assumption A5 of the failure model. The checks still report them.
+
+No change of the protocol helps. Each further loaded instance covers one more fault per load time, and costs the memory of a standby. Two partial measures were not built:
+
+- A worker could keep the unused instance of a standby that was removed for a short silence, and placement could prefer that worker. A deposed primary has no such instance.
+- A draining primary could keep the match until a second standby has loaded. That concerns two of the seeds, and lengthens such a drain by up to one load.
+
+## Before and after
+
+On the 10,000 new seeds from 72000000, the count did not change. The second column also has other changes of that day, among them a new check of the inputs' acknowledgements.
+
+| First failure | 0076fc84 | With the fixes |
+| --- | --- | --- |
+| A late resumption in a scenario with a slow load | 8 | 9 |
+| The match neither ends nor aborts | 4 | 0 |
+| A late resumption behind a throttled link | 1 | 0 |
+| Under 20 snapshots in a second | 1 | 3 |
+| A request without an outcome | 1 | 0 |
+| An abort of a game that wrongly declares determinism | 1 | 1 |
+| An outbox file was deleted before the store had its event (72009586; not traced) | 1 | 1 |
+| An input was not acknowledged while one of the last two disks was full (the new check) | | 2 |
+| [Two standbys on one machine](bugs/takeover-lists-one-machine-twice.md), fixed afterwards | 0 | 1 |
+| Total | 17 | 17 |
+
+The two new scenarios with a low rate were run with 40 seeds each. They had it 0 and 11 times before, and 1 and 2 times after.
