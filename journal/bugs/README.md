@@ -412,3 +412,4 @@
 - [A level that reached the memory limit crashed the ticks](oversized-level-crashes-ticks.md)
 - [Lists failed after one node on each machine had crashed](list-needs-first-node-of-machine.md)
 - [A primary played on after the abort when its partition ended](play-after-abort-when-standby-is-gone.md)
+- [A game that got no core for a whole second counted as hung](starved-game-counts-as-hang.md)

@@ -230,6 +230,34 @@ TEST_F(GameResourcesTest, WaitOfALateRequestExcludesTheSleepBeforeAThreadWakes) 
   EXPECT_LE(wait, read_monotonic_clock() - check_time);
 }
 
+TEST_F(GameResourcesTest, WaitOfALateRequestIncludesOneThatHasNotEnded) {
+  const std::vector shared_cores{sched_getcpu()};
+  load_game([&](MatchSetup& setup) {
+    setup.relevance = std::make_shared<CallbackRule>([&] {
+      set_allowed_cores(shared_cores);
+      *shared_value = 1;
+      consume_cpu_time(1h);
+    });
+  });
+  send_selection_request();
+  ASSERT_TRUE(wait_until([&] { return !process->poll_response({}) && *shared_value == 1; }));
+  const Duration start_cpu_time = process->read_cpu_time();
+  process->lower_priority();
+  const auto start_time = std::chrono::steady_clock::now();
+  const std::jthread competitor([&](const std::stop_token& token) {
+    set_allowed_cores(shared_cores);
+    while (!token.stop_requested()) {
+    }
+  });
+  // The game never sleeps, so it has waited whenever it did not run.
+  for (int sample_index = 0; sample_index < 50; ++sample_index) {
+    std::this_thread::sleep_for(5ms);
+    const Duration elapsed = std::chrono::steady_clock::now() - start_time;
+    const Duration wait = process->read_cpu_wait();
+    ASSERT_GE(wait + process->read_cpu_time() - start_cpu_time, elapsed);
+  }
+}
+
 using GameProcessKnownIssueTest = GameResourcesTest;
 
 TEST_F(GameProcessKnownIssueTest, ThreadFromALoadGetsTheNormalNiceValueWithoutPrivileges) {
