@@ -71,7 +71,9 @@ class RequestHandler {
       : transaction_(transaction), cluster_(cluster), is_full_(is_full) {}
 
   // A heartbeat that was delayed past its run's deregistration does not undo it. One that was sent
-  // later does, as after a reload of the right cluster keys.
+  // later does, as after a reload of the right cluster keys. Nor does it replace a heartbeat that
+  // has begun after its own transaction, because a lower heartbeat_time means a loss of commits. A
+  // stored time in the future is from before the clock was set back.
   Response operator()(const StoreHeartbeat& request) {
     const bool has_lost_commits =
         has_lost_heartbeat(transaction_, cluster_, request.previous_heartbeat);
@@ -81,7 +83,8 @@ class RequestHandler {
              run_id = $2, record = $3, heartbeat_time = $4, expiry_time = $5, is_deregistered = 0,
              change_time = CASE WHEN stored.run_id = $2 AND stored.record = $3
                                  AND stored.expiry_time > $6 THEN stored.change_time ELSE $4 END
-           WHERE stored.run_id <> $2 OR stored.is_deregistered = 0 OR stored.change_time < $7)",
+           WHERE (stored.run_id <> $2 OR stored.is_deregistered = 0 OR stored.change_time < $7)
+             AND (stored.heartbeat_time <= $4 OR stored.heartbeat_time > tickwire_now()))",
         request.node, request.run_id, request.record, cluster_.now,
         cluster_.now + request.time_to_live, cluster_.now + kCursorOverlap,
         request.previous_heartbeat.time);

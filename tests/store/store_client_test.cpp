@@ -231,5 +231,31 @@ TEST(StoreFormatTest, SerializedValuesAreThoseOfSchemaVersion2) {
   EXPECT_EQ(format_bytes(make_page({1, 3}).events), "0201000000033140310100000003324031");
 }
 
+// The transaction of a heartbeat that has timed out reads the clock before the node's next
+// heartbeat, and writes after it.
+TEST(DelayedHeartbeatTest, IsNotTakenForALossOfCommits) {
+  WallTime now(1000h);
+  std::optional<WallTime> delayed_start_time;
+  MemoryStore store([&] { return std::exchange(delayed_start_time, {}).value_or(now); });
+  const Bytes record{std::byte{1}};
+  const WallTime confirmed_time = store.execute(StoreHeartbeat{"a", 1, record})->heartbeat_time;
+  now += 1s;
+  delayed_start_time = confirmed_time - 2s;
+  ASSERT_TRUE(store.execute(StoreHeartbeat{"a", 1, {}}).is_ok());
+  EXPECT_EQ(store.execute(StoreListNodes())->nodes.at(0).record, record);
+  EXPECT_FALSE(
+      store.execute(StoreHeartbeat{"a", 1, record, 1h, {"a", 1, confirmed_time}})->is_recovering);
+}
+
+TEST(DelayedHeartbeatTest, HeartbeatAfterTheClockWasSetBackIsStored) {
+  WallTime now(1000h);
+  MemoryStore store([&] { return now; });
+  const WallTime confirmed_time = store.execute(StoreHeartbeat{"a", 1, {}})->heartbeat_time;
+  now -= 1h;
+  ASSERT_TRUE(store.execute(StoreHeartbeat{"a", 1, {}, 1h, {"a", 1, confirmed_time}}).is_ok());
+  now += 1s;
+  EXPECT_EQ(store.execute(StoreListNodes())->nodes.at(0).age, 1s);
+}
+
 }  // namespace
 }  // namespace tickwire::test
