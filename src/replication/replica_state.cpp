@@ -75,7 +75,9 @@ void ReplicaState::propose_abort(const AbortRequest& request, TimePoint now,
   outcome.end_reason = request.reason.substr(0, kMaxEndReasonBytes);
   // The primary can have released only ticks that a listed standby has.
   if (sealed_tick >= config.min_tick) {
-    outcome.complete_position = {config.term, *sealed_tick};
+    // The last frame has an earlier term if no frame of this term has reached a standby.
+    const Term term = *sealed_tick == log.get_last_tick() ? host.get_last_frame_term() : 0;
+    outcome.complete_position = {term != 0 ? term : config.term, *sealed_tick};
   }
   propose_outcome(std::move(outcome), now);
 }

@@ -78,5 +78,23 @@ TEST_F(AbortedResultTest, IsKnownToBeCompleteIfThePrimaryHasOutlivedTheMatch) {
   EXPECT_FALSE(expect_complete_archive().may_lack_events);
 }
 
+// The last frame of the standby's log has an earlier term than the record.
+TEST_F(AbortedResultTest, IsKnownToBeCompleteIfANewPrimaryFailsBeforeItsFirstFrame) {
+  play_match({.cluster = {.node_count = 2, .witness_node_count = 1}});
+  join_match({"m", "alice"});
+  cluster->run_for(1s);
+  find_node(match.primary).set_conditions({.blocks_client_input = true});
+  ASSERT_TRUE(cluster->run_until([&] { return cluster->get_record("m").config.term == 2; }, 5s));
+  find_node(match.standbys.at(0)).kill();
+  cluster->run_for(2s);
+  std::ignore = get_error(AbortMatchRequest{"m"}, /*node_index=*/2);
+  cluster->run_for(10s);
+  const MatchConfig record = read_record();
+  ASSERT_EQ(record.phase, MatchPhase::kAborted);
+  ASSERT_EQ(record.term, 2);
+  ASSERT_EQ(record.complete_position.value_or(LogPosition()).tick, record.min_tick);
+  EXPECT_FALSE(expect_complete_archive().may_lack_events);
+}
+
 }  // namespace
 }  // namespace tickwire::test
