@@ -150,5 +150,35 @@ TEST_F(UploadTest, FormerMembersOfRunningMatchesSendNoRequestForEachMatch) {
   EXPECT_EQ(request_count, 0);
 }
 
+TEST_F(DistantStoreTest, MatchesWithoutAQuorumBecomeUnresolved) {
+  constexpr int kMatchCount = 90;
+  start_cluster({.cluster = {.node_count = 5}});
+  for (int index = 0; index < kMatchCount; ++index) {
+    create_match(fmt::format("m{}", index));
+  }
+  cluster->get_store().set_round_trip_time(100ms);
+  cluster->run_for(5s);
+  for (int node_index = 1; node_index < 5; ++node_index) {
+    cluster->get_node(node_index).kill();
+  }
+  cluster->run_for(30s);
+  const Result<StoredMatches> page = get_store_data().execute(StoreListMatches{"", 1000});
+  EXPECT_EQ(std::ranges::count(page->matches, true, &StoredMatch::is_unresolved), kMatchCount);
+}
+
+// The replicas upload at once, and the store keeps the pages of each.
+TEST_F(DistantStoreTest, AcknowledgementDeletesThePagesOfEveryCopy) {
+  play_match({.cluster = {.node_count = 3}});
+  emit_storms(200);
+  cluster->get_store().set_round_trip_time(100ms);
+  submit_end_request(0);
+  cluster->run_for(60s);
+  ASSERT_TRUE(has_complete_result("m"));
+  ASSERT_GT(get_store_data().count_event_pages(), 0U);
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  cluster->run_for(60s);
+  EXPECT_EQ(get_store_data().count_event_pages(), 0U);
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -235,13 +235,32 @@ void OutcomeRecovery::confirm_stall(const PublishedRecord& record) {
       });
 }
 
-// After an error the row stays stale, so a later scan repeats the report.
 void OutcomeRecovery::report_activity(const PublishedRecord& record, MatchActivity activity) {
-  context_.store.submit(StoreReportMatches{{{.match_id = record.match_id,
-                                             .revision = record.revision,
-                                             .record = record.config,
-                                             .activity = activity}}},
-                        [](const auto& /*receipts*/) {});
+  pending_reports_[record.config.incarnation] = {.match_id = record.match_id,
+                                                 .revision = record.revision,
+                                                 .record = record.config,
+                                                 .activity = activity};
+  send_reports();
+}
+
+// One request at a time, because a request for each row would overflow the queue of the store's
+// client. After an error or a skip the row stays stale, so a later scan repeats the report.
+void OutcomeRecovery::send_reports() {
+  if (pending_reports_.empty() || std::exchange(is_reporting_, true)) {
+    return;
+  }
+  StoreReportMatches request{.waiting_index = 0};
+  while (!pending_reports_.empty() && request.reports.size() < kMaxReportsPerRequest) {
+    request.reports.push_back(
+        std::move(pending_reports_.extract(pending_reports_.begin()).mapped()));
+  }
+  context_.store.submit(std::move(request), [this](const auto& receipts) {
+    is_reporting_ = false;
+    if (!receipts.is_ok()) {
+      pending_reports_.clear();  // They would be outdated when the store answers again.
+    }
+    send_reports();
+  });
 }
 
 void OutcomeRecovery::report_event(NodeEventKind kind, const PublishedRecord& record,

@@ -30,6 +30,7 @@ class OutcomeRecovery {
   void abort_match(const QuorumProbe& probe, const Callback<const QuorumProbe&>& callback);
   void confirm_stall(const PublishedRecord& record);
   void report_activity(const PublishedRecord& record, MatchActivity activity);
+  void send_reports();
   void report_event(NodeEventKind kind, const PublishedRecord& record, std::string detail);
 
   ServiceContext& context_;
@@ -38,6 +39,8 @@ class OutcomeRecovery {
   std::map<Incarnation, ProbeSchedule> schedules_;  // Of the local matches without progress.
   TimePoint start_time_ = context_.get_now();
   bool is_scanning_ = false;
+  std::map<Incarnation, MatchReport> pending_reports_;
+  bool is_reporting_ = false;
 };
 
 }  // namespace tickwire
