@@ -413,3 +413,7 @@
 - [Lists failed after one node on each machine had crashed](list-needs-first-node-of-machine.md)
 - [A primary played on after the abort when its partition ended](play-after-abort-when-standby-is-gone.md)
 - [A game that got no core for a whole second counted as hung](starved-game-counts-as-hang.md)
+- [A delayed heartbeat started recovery mode](delayed-heartbeat-starts-recovery.md)
+- [A result kept may_lack_events after an abort before a new primary's first frame](abort-before-first-frame.md)
+- [With a distant store, matches became unresolved eight at a time](unresolved-reports-overflow-queue.md)
+- [A broadcast ends one segment early at a standby that is cut off (open)](broadcast-ends-early-at-cut-off-standby.md)

@@ -39,3 +39,18 @@ Sending fewer probes once a machine is known to be slow made the latency metric 
 
 With real processes, 16 players and 100 kbit/s on two machines, the gap fell from the fault's whole 8 s to 3.6 s in one run.
 A link that passes nothing is the loss of two of three machines, after which no tick may be released.
+
+## A failed attempt with fewer probes
+
+Later, the same fault on real processes gave gaps of 4.0 and 5.5 s. In a trace of `sweep_9056059`, the standby sealed only 2.8 s after the fault, and its learner was
+seeded only after the link had recovered. The guess was that the primary's probes displace the answers that these steps need. So a primary whose only standby was silent,
+sealed or behind probed it less often. That changed nothing, and is not merged. The table has the late resumes in 60 simulated seeds of that file.
+
+| Egress, kbit/s | Unchanged | A probe every 50 ms | Every 100 ms |
+| --- | --- | --- | --- |
+| 21 | 60 | 60 | 60 |
+| 50 | 46 | 45 | 50 |
+| 100 | 3 | 3 | 3 |
+| 200 | 17 | 17 | 17 |
+
+Giving the voters' and the learner's answers priority over snapshots was not tried. It needs an estimate of the link's rate, because the queue is outside the node.

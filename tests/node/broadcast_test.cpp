@@ -2,6 +2,7 @@
 #include "node/broadcast/broadcast_credential.h"
 #include "node/cluster_fixture.h"
 #include "support/demo_recording.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -11,7 +12,7 @@ using Outcome = SegmentResponse::Outcome;
 // The parameter is MatchSetup::is_deterministic, which selects input frames or state frames.
 class BroadcastTest : public ClusterTest, public testing::WithParamInterface<bool> {
  protected:
-  void start_match(int delay_s, int node_count = 6) {
+  void start_match(int delay_s, int node_count = 6, int standby_count = 2) {
     game.create_match = [create = game.create_match](const MatchInfo& info) {
       Result<MatchSetup> setup = create(info);
       setup->is_deterministic = GetParam();
@@ -20,6 +21,7 @@ class BroadcastTest : public ClusterTest, public testing::WithParamInterface<boo
     start_cluster({.cluster = {.node_count = node_count}});
     MatchSpec spec = make_test_spec("m");
     spec.broadcast = {delay_s};
+    spec.standby_count = standby_count;
     const auto status = call<MatchStatus>(CreateMatchRequest{spec});
     id = {"m", status.summary.incarnation};
     start_time = status.progress->start_time;
@@ -273,6 +275,38 @@ TEST_P(BroadcastTest, OldSegmentsExpireAndAnAbortEndsTheBroadcast) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FrameKinds, BroadcastTest, testing::Bool());
+
+using BroadcastKnownIssueTest = BroadcastTest;
+
+TEST_P(BroadcastKnownIssueTest, StandbyThatIsCutOffWhileTheOtherAbortsReportsNoEarlyEnd) {
+  start_match(0);
+  SimulatedNode& node =
+      cluster->find_node(cluster->get_record("m").config.standbys.at(0).worker.node);
+  cluster->run_for(start_time + 2 * kBroadcastSegmentDuration - 20ms - cluster->get_time());
+  node.set_conditions({.is_partitioned_from_peers = true});
+  cluster->run_for(60ms);
+  get_primary_node().kill();
+  cluster->run_for(25s);
+  ASSERT_EQ(cluster->get_record("m").config.phase, MatchPhase::kAborted);
+  ASSERT_EQ(read_segment(1).outcome, Outcome::kFound);
+  const Outcome outcome = read_segment(1, node).outcome;
+  expect_known_failure([&] { EXPECT_NE(outcome, Outcome::kEnded); });
+}
+
+TEST_P(BroadcastKnownIssueTest, SegmentSurvivesTwoTakeoversWithOneStandby) {
+  start_match(0, /*node_count=*/6, /*standby_count=*/1);
+  cluster->run_for(start_time + kBroadcastSegmentDuration + 100ms - cluster->get_time());
+  for (int count = 0; count < 2; ++count) {
+    get_primary_node().kill();
+    cluster->run_for(1s);
+  }
+  cluster->run_for(8s);
+  ASSERT_EQ(read_segment(2).outcome, Outcome::kFound);
+  const Outcome outcome = read_segment(1).outcome;
+  expect_known_failure([&] { EXPECT_EQ(outcome, Outcome::kFound); });
+}
+
+INSTANTIATE_TEST_SUITE_P(FrameKinds, BroadcastKnownIssueTest, testing::Bool());
 
 using BroadcastSettingsTest = ClusterTest;
 

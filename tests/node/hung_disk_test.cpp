@@ -49,5 +49,45 @@ TEST_F(HungDiskKnownIssueTest, NodeStopsQueueingFramesIfNoOtherMachineCanTakeIts
   });
 }
 
+TEST_F(HungDiskKnownIssueTest, StallOfAllDisksMovesNoMatch) {
+  start_cluster({.cluster = {.node_count = 4}});
+  create_match("m");
+  join_match({"m", "alice"});
+  cluster->run_for(2s);
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).set_conditions({.fsync_delay = 8s});
+  }
+  cluster->run_for(20s);
+  const MatchConfig config = cluster->get_record("m").config;
+  ASSERT_EQ(config.phase, MatchPhase::kRunning);
+  expect_known_failure([&] { EXPECT_EQ(config.term, 1); });
+}
+
+TEST_F(HungDiskKnownIssueTest, InputsAreAcknowledgedWhileTheDiskOfTheOnlyStandbyHangs) {
+  for (const int node_count : {2, 4}) {
+    SCOPED_TRACE(node_count);
+    players.clear();
+    start_cluster({.cluster = {.node_count = node_count}});
+    MatchSpec spec = make_test_spec("m");
+    spec.standby_count = 1;
+    spec.parameters["event_interval_ticks"] = 0.0;
+    const MatchSummary match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    Random random(1);
+    SimulatedClient& player = join_match({"m", "alice"});
+    player.set_input_source([&] { return draw_test_input(random); });
+    const auto count_unacknowledged_inputs = [&] {
+      return player.get_client()
+          .get_stats(cluster->get_time())
+          .connection.unacknowledged_input_count;
+    };
+    constexpr std::size_t kInputsInTwoSeconds = 120;
+    cluster->run_for(3s);
+    ASSERT_LT(count_unacknowledged_inputs(), kInputsInTwoSeconds);
+    cluster->find_node(match.standbys.at(0).worker.node).set_conditions({.fsync_delay = 1h});
+    cluster->run_for(3s);
+    expect_known_failure([&] { EXPECT_LT(count_unacknowledged_inputs(), kInputsInTwoSeconds); });
+  }
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -1,4 +1,5 @@
-// The journal's quota while a running match needs the oldest segment.
+// The journal's quota while a running match needs the oldest segment, and damage that it misses.
+#include "journal/journal_fixture.h"
 #include "node/archive_fixture.h"
 #include "support/known_failure.h"
 
@@ -52,6 +53,27 @@ TEST_F(StorageQuotaTest, JournalKeepsItsQuotaIfTheEventsFitTheReserve) {
 TEST_F(StorageKnownIssueTest, JournalKeepsAQuotaThatItsEventsFit) {
   const std::uint64_t peak_bytes = measure_peak_bytes(kQuotaBytes * 3 / 4);
   expect_known_failure([&] { EXPECT_LE(peak_bytes, kQuotaBytes + kQuotaBytes / 8); });
+}
+
+using JournalKnownIssueTest = JournalTest;
+
+TEST_F(JournalKnownIssueTest, DamageToTheLastBatchAfterAPowerLossIsReported) {
+  commit_ticks(3);
+  const std::uint64_t last_batch_offset = node.get_writer().get_disk_bytes();
+  commit_ticks(1);
+  Random random(1);
+  const std::unique_ptr<MemoryFileSystem> damaged_disk = node.get_disk().clone();
+  damaged_disk->lose_power(random);
+  ASSERT_EQ(scan_journal(*damaged_disk).logs.at(0).last_tick, 4U);
+
+  const std::string name = make_segment_name(1);
+  Bytes bytes;
+  ASSERT_TRUE(damaged_disk->read_file(name, 0, last_batch_offset + 1, bytes).is_ok());
+  ASSERT_TRUE(damaged_disk->remove_file(name).is_ok());
+  ASSERT_TRUE((*damaged_disk->create_file(name))->append(bytes).is_ok());
+  const JournalIndex index = scan_journal(*damaged_disk);
+  ASSERT_EQ(index.logs.at(0).last_tick, 3U);
+  expect_known_failure([&] { EXPECT_FALSE(index.corruptions.empty()); });
 }
 
 }  // namespace
