@@ -405,6 +405,7 @@
 - [A handover right after its successor's load did not wait for the clients (partly open)](handover-right-after-load.md)
 - [Play stops if the link between the last two machines is too slow (open)](two-machines-on-a-slow-link.md)
 - [One large tick caused an endless series of takeovers](large-frame-takeover-loop.md)
+- [A large frame kept a throttled primary for seconds](large-frame-keeps-throttled-primary.md)
 - [A periodic pass hid a restore from its node](pass-hides-lost-heartbeat.md)
 - [A takeover listed two standbys on one machine](takeover-lists-one-machine-twice.md)
 - [A drain that only waited for a broadcast exited with status 3](drain-times-out-while-waiting.md)

@@ -22,4 +22,14 @@ A slow disk looks like a long round trip until the window is 2. So each failure 
 **What remains.** At that rate, a history near the limit of 256 MiB still needs more than the default `drain_timeout_s` (extrapolated). Loss halves the gain: with 1%,
 the simulated copy took 9 s instead of 18 s. The copy of an archive file between two draining nodes still has one request in progress.
 
+An independent, model-run review drained a standby on bad links, with real processes and 20 MiB of events (one run each). The events were equal afterwards in every run.
+
+| Links between all machines | One request | Several |
+| --- | --- | --- |
+| 60 Mbit/s, a queue of 8 ms, a round trip of 30 ms | 31.4 s | 14.7 s |
+| 20 Mbit/s, 100 ms, 20 ms | 36.7 s | 36.0 s |
+| 40 Mbit/s, 3 ms, 30 ms. That queue is smaller than a batch. | Over 100 s | Over 100 s |
+| 3% loss, jitter and duplicates at 20 ms, with 8 MiB | 14.0 s | 14.3 s |
+| 0.2% loss, jitter and duplicates at 40 ms, and the primary is killed | 45.9 s | 16.9 s |
+
 **Test.** `DistantHistoryTest`, which fails with a window of 1.

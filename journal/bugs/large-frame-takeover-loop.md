@@ -22,7 +22,8 @@ Real processes, one run of 24 s with two such ticks for each figure. At the firs
 
 At 30 Mbit/s the two copies alone need 1.1 s.
 
-**Cost.** If only the primary's link is throttled, to just above that rate, such a frame delays the takeover by up to 4 s per MB.
+**Cost.** If only the primary's link is throttled, to just above that rate, such a frame delayed the takeover by up to 4 s per MB.
+[That regression is fixed](large-frame-keeps-throttled-primary.md).
 
 **What remains.** The frame is still sent without pacing, and the clients' probes during the gap often cause one handover. If the frame arrives below that rate from every
 machine, the takeovers still repeat.

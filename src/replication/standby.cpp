@@ -14,6 +14,10 @@ constexpr Duration kMaxLogTime = 4s;
 constexpr std::size_t kMinLargeFrameBytes = std::size_t{64} << 10;
 constexpr std::size_t kMinLargeFrameFactor = 4;
 constexpr double kMinLargeFrameBytesPerSecond = 250e3;
+// The frame must also arrive within this time, because a successor may have a faster link. That
+// does not apply within kLargeFrameRetryTime of a record's min_tick, where a successor repeats it.
+constexpr std::chrono::duration<double> kMaxLargeFrameTime = 1200ms;
+constexpr Duration kLargeFrameRetryTime = 1s;
 constexpr Duration kLearnerPollInterval = 200ms;
 // A creation's registration may take this long, and nobody plays yet.
 constexpr Duration kCreationStallTimeout = 2s;
@@ -103,7 +107,7 @@ AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
       log.append_slice(stream.offset, is_full ? ByteSpan() : stream.slice);
   if (is_receiving_large_frame()) {
     primary_.record_transfer(
-        from_seconds(static_cast<double>(new_byte_count) / kMinLargeFrameBytesPerSecond), now);
+        from_seconds(static_cast<double>(new_byte_count) / compute_min_transfer_rate()), now);
   }
   const LogPosition last = log.get_last_position();
   if (!stream.hints.empty() && last.tick > previous_tick) {
@@ -144,6 +148,16 @@ AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
 bool Standby::is_receiving_large_frame() const {
   return state_.log.get_partial_frame_bytes() >=
          std::max(kMinLargeFrameBytes, kMinLargeFrameFactor * state_.log.get_mean_frame_bytes());
+}
+
+double Standby::compute_min_transfer_rate() const {
+  if (state_.log.get_last_tick() <=
+      state_.config.min_tick + state_.count_ticks(kLargeFrameRetryTime)) {
+    return kMinLargeFrameBytesPerSecond;
+  }
+  return std::max(
+      kMinLargeFrameBytesPerSecond,
+      static_cast<double>(state_.log.get_partial_frame_bytes()) / kMaxLargeFrameTime.count());
 }
 
 // Applied frames do not count: the primary bounds how many of them are retained.

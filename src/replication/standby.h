@@ -61,6 +61,8 @@ class Standby {
   void follow_schedule(const StreamMessage& stream, TimePoint now);
   [[nodiscard]] AckMessage make_ack(Term term, TimePoint now);
   [[nodiscard]] bool is_receiving_large_frame() const;
+  // In bytes per second, for the partial frame. A slower transfer counts as a stall.
+  [[nodiscard]] double compute_min_transfer_rate() const;
   [[nodiscard]] bool is_log_full() const;
   void poll_seeder(TimePoint now);
   [[nodiscard]] bool is_takeover_cheap() const;

@@ -52,14 +52,16 @@ void drop_checkpoint_chunks(RunningMatch& match, ReplicaId sender_id) {
   };
 }
 
-// Machine 0 sends `bytes_per_second`, and drops what exceeds a queue of 5 ms.
-void limit_egress(RunningMatch& match, double bytes_per_second) {
-  match.message_hook = [=, &match, queue_end_time = match.now](const ReplicaCluster::Host& sender,
-                                                               const ReplicaEndpoint& /*receiver*/,
-                                                               Bytes& bytes) mutable {
-    if (sender.machine != 0) {
+// Each of the first `machine_count` machines sends `bytes_per_second`, and drops what exceeds a
+// queue of 5 ms.
+void limit_egress(RunningMatch& match, double bytes_per_second, std::size_t machine_count = 1) {
+  match.message_hook = [=, &match, queue_end_times = std::vector(machine_count, match.now)](
+                           const ReplicaCluster::Host& sender, const ReplicaEndpoint& /*receiver*/,
+                           Bytes& bytes) mutable {
+    if (std::cmp_greater_equal(sender.machine, machine_count)) {
       return true;
     }
+    TimePoint& queue_end_time = queue_end_times[sender.machine];
     if (queue_end_time > match.now + 5ms) {
       return false;
     }
@@ -79,6 +81,40 @@ TEST(LargeFrameTest, TransferThatOutlastsTheStallTimeoutCausesNoTakeover) {
     EXPECT_EQ(match.count_events(kTakeoverStarted), 0) << standby_count;
     EXPECT_TRUE(match.wait_until_steady());
   }
+}
+
+TEST(LargeFrameTest, TransferOfUnderASecondCausesNoTakeoverLateInATerm) {
+  RunningMatch match({.standby_count = 1});
+  match.run_for(2s);
+  limit_egress(match, 4e6);
+  match.next_frame_padding_bytes = 2'000'000;
+  match.run_for(2s);
+  EXPECT_GT(match.max_release_gap, 400ms);
+  EXPECT_EQ(match.count_events(kTakeoverStarted), 0);
+}
+
+TEST(LargeFrameTest, ThrottledPrimaryIsReplacedIfTheTransferWouldTakeSeconds) {
+  for (const int standby_count : {1, 2}) {
+    RunningMatch match({.standby_count = standby_count});
+    match.run_for(2s);
+    limit_egress(match, 7e5);
+    match.next_frame_padding_bytes = 2'000'000;
+    EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 1s)) << standby_count;
+  }
+}
+
+TEST(LargeFrameTest, SuccessorThatRepeatsTheFrameMayTakeSeconds) {
+  RunningMatch match({.standby_count = 1});
+  match.run_for(2s);
+  limit_egress(match, 7e5, match.machines.size());
+  match.next_frame_padding_bytes = 2'000'000;
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged, 2s));
+  match.run_for(50ms);            // The former primary stops ticking.
+  match.are_workers_full = true;  // A new standby would skip the frame.
+  match.next_frame_padding_bytes = 2'000'000;
+  EXPECT_FALSE(match.wait_for_event(kTakeoverStarted, 8s));
+  EXPECT_GT(match.max_release_gap, 2s);
+  EXPECT_TRUE(match.wait_until_steady());
 }
 
 TEST(LargeFrameTest, StandbysTakeOverIfItArrivesTooSlowly) {
