@@ -12,7 +12,10 @@ further ticks before it learned of the abort.
 **Cost.** If that standby has merely restarted after the 8 s, play resumes only once a quorum has replaced it.
 
 **What remains.** A witness that is known to have restarted still ends the suspension, although it may have voted for an abort. Counting it too made
-`PeerPartitionTest.MinorityGivesNoAnswerAfterTheMajorityHasAbortedAndRestarted` fail, because some requests then got another error than `unavailable`. That was not traced, and no
-run has shown a tick after a published abort in this way.
+`PeerPartitionTest.MinorityGivesNoAnswerAfterTheMajorityHasAbortedAndRestarted` fail, because some requests then got another error than `unavailable`. That was not traced.
+
+An independent, model-run review then showed that remainder on real processes. After the abort, the three other voters restarted on empty disks, and the primary had no store.
+It saved about 250 further ticks (one run). No client saw them, because the standby had already told the clients, and the outcome stayed `aborted`.
+`MinorityKnownIssueTest` is expected to fail.
 
 **Test.** `MinorityTest.StaysStoppedIfTheSilentStandbyTurnsOutToBeGone`. The case of the pause has no test.

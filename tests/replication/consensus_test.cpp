@@ -4,6 +4,7 @@
 #include "replication/consensus/config_channel.h"
 #include "replication/consensus/voter_placement.h"
 #include "replication/replica_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -226,6 +227,22 @@ TEST_F(MinorityTest, StaysStoppedIfTheSilentStandbyTurnsOutToBeGone) {
   primary.handle_replica_gone(standby_id, match.now);
   match.run_for(500ms);
   EXPECT_EQ(primary.get_replicated_tick(), replicated_tick);
+}
+
+using MinorityKnownIssueTest = MinorityTest;
+
+TEST_F(MinorityKnownIssueTest, StaysStoppedIfAWitnessRestartsEmptyAfterTheAbort) {
+  const int witness_machine = match.get_witness_machine(0);
+  const Replica& primary = match.get_primary().replica;
+  ASSERT_TRUE(match.run_until([&] { return match.config.is_final(); }, 12s));
+  const Tick replicated_tick = primary.get_replicated_tick();
+  match.restart_machine(witness_machine);
+  match.machines[witness_machine].unreachable_machines.clear();
+  match.machines[0].unreachable_machines.erase(witness_machine);
+  expect_known_failure([&] {
+    match.run_for(2s);
+    EXPECT_EQ(primary.get_replicated_tick(), replicated_tick);
+  });
 }
 
 TEST_F(MinorityTest, ResumesIfThePartitionEndsBeforeTheAbort) {
