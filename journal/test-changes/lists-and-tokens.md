@@ -36,3 +36,4 @@ An independent, model-run review of the changes after 0076fc84, by a model that 
 | --- | --- |
 | A restart of PostgreSQL without a standby, while a node is down | No recovery mode. Lists, unknown ids and new chosen ids waited 8.3 to 9.1 s (two restarts). |
 | pg_auto_failover loses its primary together with one zone's nodes | No recovery mode. The feed returned after 16.6 s, and lists and chosen ids after about 20 s (one run). |
+| 300 creations with generated ids on six nodes, with the store 20 ms away | 1,808 to 2,133 transactions up to the last result, and 1,062 to 1,229 at 0076fc84 (three runs each). The store needs over 50 ms, so every member of the quorum reports each record too. |
