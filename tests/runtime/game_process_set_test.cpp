@@ -245,13 +245,14 @@ TEST_F(GameProcessSetTest, WaitOfALateRequestIsThatOfTheMainThread) {
   });
   const auto first = start_load();
   const auto second = start_load();
-  const auto wait_for_total = [&](GameProcess& process, Duration total) {
-    return wait_until(
-        [&] { return !process.poll_response({}) && process.read_cpu_wait() >= total; });
-  };
-  ASSERT_TRUE(wait_for_total(*first, 100ms));
+  ASSERT_TRUE(
+      wait_until([&] { return !first->poll_response({}) && first->read_cpu_wait() >= 100ms; }));
   first->lower_priority();
-  ASSERT_TRUE(wait_for_total(*second, second->read_cpu_wait() + 1s));
+  const Duration expected_wait = second->read_cpu_wait() + 1s;
+  ASSERT_TRUE(wait_until([&] {
+    first->lower_priority();  // A sample must be short, since a sanitizer's thread may be runnable.
+    return !second->poll_response({}) && second->read_cpu_wait() >= expected_wait;
+  }));
   EXPECT_LT(first->read_cpu_wait(), 300ms);
 }
 

@@ -223,10 +223,10 @@ TEST_F(GameResourcesTest, WaitOfALateRequestExcludesTheSleepBeforeAThreadWakes) 
   process->lower_priority();
   std::this_thread::sleep_for(300ms);
   const TimePoint check_time = read_monotonic_clock();
-  process->lower_priority();
+  const Duration earlier_wait = process->read_cpu_wait();  // A sanitizer's thread may be runnable.
   wakeup.notify();
   ASSERT_TRUE(wait_until([&] { return *shared_value == 0; }));
-  const Duration wait = process->read_cpu_wait();
+  const Duration wait = process->read_cpu_wait() - earlier_wait;
   EXPECT_LE(wait, read_monotonic_clock() - check_time);
 }
 
