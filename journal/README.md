@@ -100,6 +100,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The review of the changed tests of the codec, pacing and frames](test-changes/codec-and-pacing.md)
 - [The checks of acknowledged inputs](test-changes/input-acknowledgements.md)
 - [Waivers, skipped tests and reclassified bugs](test-changes/waivers.md)
+- [The review of the clients, the game processes and the checker](test-changes/clients-and-checker.md)
 - [The last changed tests of replication and the voters, and the claims that no design avoids a bug](test-changes/last-replication-review.md)
 - [Figures of earlier releases](figures-of-earlier-releases.md)
 - [One saved tick for a finished match](saved-tick.md)
