@@ -17,7 +17,7 @@ The other player's gap in 12 matches each, with a timeout of 1 s. Compilers of a
 | 4297c3b7 | 1.08 to 1.13 s in seven matches, and 6.4 to 9.5 s in five |
 | With the samples | 1.3 to 1.9 s in ten matches, 2.2 s and 2.9 s |
 
-The two cases of the job threads still have no timeout.
+A second run with the samples, under less load, had 1.15 to 1.51 s. The two cases of the job threads still have no timeout.
 
 **Cost.** From 40 ms on, a late tick costs its worker one file of /proc per thread of the game in every 20 ms. The real wait of a background thread
 with a normal priority still delays the timeout, because the node cannot tell it from a job thread.
