@@ -13,6 +13,6 @@ proposed, its node must answer.
 **Cost.** If only a standby without the end is left, viewers get 503 instead of 204, for up to 665 s after the end.
 
 **Remaining.** If a standby or outcome recovery aborts the match, the record has no saved tick, and any replica with segments still defines the end.
-A wrong 204 then needs the loss of the primary and a cut-off standby together.
+A wrong 204 then needs the loss of the primary and a cut-off standby together. [A later fix](broadcast-ends-early-at-cut-off-standby.md) removed that rule.
 
 **Test.** `BroadcastTest.StandbyThatIsCutOffJustBeforeTheOutcomeReportsNoEnd`.

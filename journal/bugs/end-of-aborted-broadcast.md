@@ -11,3 +11,4 @@
 nginx counted those 503s against the nodes, which stalled other matches' viewers, so its configuration has `max_fails=0`.
 
 **Cost.** If the only replica with a later segment is cut off, viewers can be told of the end before that segment.
+That was a wrong answer, so [a later fix](broadcast-ends-early-at-cut-off-standby.md) withdrew the second row's rule and replaced its test.

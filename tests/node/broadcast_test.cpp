@@ -196,7 +196,7 @@ TEST_P(BroadcastTest, CordonedNodesServeTheSegmentsOfAnAbortedMatchBeforeTheyExi
   EXPECT_FALSE(cluster->find_node(members[0].worker.node).is_running());
 }
 
-TEST_P(BroadcastTest, EndsAfterAnAbortThatLeavesOneReplica) {
+TEST_P(BroadcastTest, AbortThatLeavesOneReplicaEndsOnceTheOtherNodesAnswer) {
   start_match(0);
   cluster->run_for(5s);
   const MatchConfig record = cluster->get_record("m").config;
@@ -205,6 +205,26 @@ TEST_P(BroadcastTest, EndsAfterAnAbortThatLeavesOneReplica) {
   cluster->run_for(20s);
   ASSERT_EQ(cluster->get_record("m").config.phase, MatchPhase::kAborted);
   EXPECT_EQ(read_segment(1).outcome, Outcome::kFound);
+  EXPECT_EQ(read_segment(2).outcome, Outcome::kUnavailable);
+  cluster->find_node(record.standbys.at(0).worker.node).restart();
+  cluster->run_for(5s);
+  EXPECT_EQ(read_segment(2).outcome, Outcome::kPending);
+  cluster->find_node(record.primary.worker.node).restart();
+  cluster->run_for(5s);
+  EXPECT_EQ(read_segment(2).outcome, Outcome::kEnded);
+}
+
+TEST_P(BroadcastTest, AbortThatLeavesOneReplicaEndsOnceEverySegmentHasExpired) {
+  start_match(0);
+  cluster->run_for(5s);
+  const MatchConfig record = cluster->get_record("m").config;
+  get_primary_node().kill();
+  cluster->find_node(record.standbys.at(0).worker.node).kill();
+  cluster->run_for(20s);
+  ASSERT_EQ(cluster->get_record("m").config.phase, MatchPhase::kAborted);
+  EXPECT_EQ(read_segment(1).outcome, Outcome::kFound);
+  EXPECT_EQ(read_segment(2).outcome, Outcome::kUnavailable);
+  cluster->run_for(std::chrono::seconds(kMaxBroadcastDelaySeconds) + kSegmentRetention);
   EXPECT_EQ(read_segment(2).outcome, Outcome::kEnded);
 }
 
@@ -250,6 +270,44 @@ TEST_P(BroadcastTest, StandbyThatIsCutOffJustBeforeTheOutcomeReportsNoEnd) {
   }
 }
 
+TEST_P(BroadcastTest, StandbyThatIsCutOffWhileTheOtherAbortsReportsNoEarlyEnd) {
+  start_match(0);
+  SimulatedNode& node =
+      cluster->find_node(cluster->get_record("m").config.standbys.at(0).worker.node);
+  cluster->run_for(start_time + 2 * kBroadcastSegmentDuration - 20ms - cluster->get_time());
+  node.set_conditions({.is_partitioned_from_peers = true});
+  cluster->run_for(60ms);
+  get_primary_node().kill();
+  cluster->run_for(25s);
+  ASSERT_EQ(cluster->get_record("m").config.phase, MatchPhase::kAborted);
+  ASSERT_EQ(read_segment(1).outcome, Outcome::kFound);
+  EXPECT_EQ(read_segment(1, node).outcome, Outcome::kUnavailable);
+  node.set_conditions({});
+  cluster->run_for(5s);
+  EXPECT_EQ(read_segment(1, node).outcome, Outcome::kFound);
+}
+
+// The standby that aborts the match has missed the end of segment 1, so no tick in its record
+// shows that the segment exists. It cannot distinguish this partition from two crashes.
+TEST_P(BroadcastTest, StandbyThatAbortsWithAShorterLogReportsNoEarlyEnd) {
+  start_match(0);
+  const MatchConfig record = cluster->get_record("m").config;
+  SimulatedNode& aborting_node = cluster->find_node(record.standbys.at(0).worker.node);
+  SimulatedNode& holder_node = cluster->find_node(record.standbys.at(1).worker.node);
+  cluster->run_for(start_time + 2 * kBroadcastSegmentDuration - 20ms - cluster->get_time());
+  aborting_node.set_conditions({.is_partitioned_from_peers = true});
+  cluster->run_for(60ms);
+  get_primary_node().kill();
+  holder_node.set_conditions({.is_partitioned_from_peers = true});
+  aborting_node.set_conditions({});
+  cluster->run_for(25s);
+  ASSERT_EQ(cluster->get_record("m").config.phase, MatchPhase::kAborted);
+  ASSERT_LT(cluster->get_record("m").config.min_tick, 2 * count_segment_ticks(60));
+  ASSERT_EQ(read_segment(1, holder_node).outcome, Outcome::kFound);
+  EXPECT_EQ(read_segment(1, aborting_node).outcome, Outcome::kUnavailable);
+  EXPECT_EQ(read_segment(1).outcome, Outcome::kUnavailable);
+}
+
 TEST_P(BroadcastTest, EndsAfterAnAbortThatLeavesOnlyThePrimary) {
   start_match(0);
   cluster->run_for(5s);
@@ -278,18 +336,19 @@ INSTANTIATE_TEST_SUITE_P(FrameKinds, BroadcastTest, testing::Bool());
 
 using BroadcastKnownIssueTest = BroadcastTest;
 
-TEST_P(BroadcastKnownIssueTest, StandbyThatIsCutOffWhileTheOtherAbortsReportsNoEarlyEnd) {
+TEST_P(BroadcastKnownIssueTest, RestartOfEveryReplicaWithTheLastSegmentCausesNoEarlyEnd) {
   start_match(0);
-  SimulatedNode& node =
-      cluster->find_node(cluster->get_record("m").config.standbys.at(0).worker.node);
-  cluster->run_for(start_time + 2 * kBroadcastSegmentDuration - 20ms - cluster->get_time());
-  node.set_conditions({.is_partitioned_from_peers = true});
-  cluster->run_for(60ms);
-  get_primary_node().kill();
-  cluster->run_for(25s);
-  ASSERT_EQ(cluster->get_record("m").config.phase, MatchPhase::kAborted);
-  ASSERT_EQ(read_segment(1).outcome, Outcome::kFound);
-  const Outcome outcome = read_segment(1, node).outcome;
+  const MatchConfig record = cluster->get_record("m").config;
+  cluster->run_for(1s);
+  call<AppliedTick>(EndMatchRequest{"m"}, other_node_index);
+  ASSERT_EQ(read_segment(0).outcome, Outcome::kFound);
+  for (const ReplicaEndpoint& member : get_members(record)) {
+    cluster->find_node(member.worker.node).kill();
+    cluster->find_node(member.worker.node).restart();
+  }
+  cluster->run_for(10s);
+  ASSERT_EQ(read_segment(0).outcome, Outcome::kFound);
+  const Outcome outcome = read_segment(0, cluster->find_node(record.primary.worker.node)).outcome;
   expect_known_failure([&] { EXPECT_NE(outcome, Outcome::kEnded); });
 }
 

@@ -74,15 +74,18 @@ void SegmentFetcher::query_replicas(const BroadcastId& broadcast, const MatchCon
     catalog->is_complete = answer_count == std::ssize(answers);
     catalog->has_majority = 2 * answer_count > std::ssize(answers);
     // A finished match often has replicas that never answer, and a listed standby may have missed
-    // its last ticks. The last segment of an ended match is marked. A primary that has proposed an
-    // abort has every segment, and after any other abort the remaining replicas define the end.
+    // its last ticks. The last segment of an ended match is marked. A primary that has stated the
+    // saved tick of its abort has every segment. After any other abort, each replica may be the
+    // only one that knows that a segment is saved, and `min_tick` is no upper bound.
     const bool has_holder =
         !catalog->segments.empty() || (is_member && !store_.list_segments(broadcast).empty());
     const bool has_primary = answers.front().value_or(false);
-    const bool knows_aborted_end = record.phase == MatchPhase::kAborted && has_holder &&
-                                   (has_primary || !read_final_saved_tick(record));
-    catalog->is_match_over =
-        time_since_end > kLastSegmentTimeout && (catalog->has_majority || knows_aborted_end);
+    const bool knows_aborted_end =
+        record.phase == MatchPhase::kAborted && has_holder && has_primary;
+    const bool has_required_answers = read_final_saved_tick(record)
+                                          ? catalog->has_majority || knows_aborted_end
+                                          : catalog->is_complete;
+    catalog->is_match_over = time_since_end > kLastSegmentTimeout && has_required_answers;
     finish_search(broadcast, std::move(*catalog));
   });
 }
