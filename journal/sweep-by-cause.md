@@ -40,9 +40,39 @@ On the 10,000 new seeds from 72000000, the count did not change. The second colu
 | Under 20 snapshots in a second | 1 | 3 |
 | A request without an outcome | 1 | 0 |
 | An abort of a game that wrongly declares determinism | 1 | 1 |
-| An outbox file was deleted before the store had its event (72009586; not traced) | 1 | 1 |
-| An input was not acknowledged while one of the last two disks was full (the new check) | | 2 |
+| An outbox file was deleted right after a restore of the store (72009586; an error of the check, see below) | 1 | 1 |
+| An input was not acknowledged while one of the last two disks was full (72003065 and 72008356; an error of the new check, see below) | | 2 |
 | [Two standbys on one machine](bugs/takeover-lists-one-machine-twice.md), fixed afterwards | 0 | 1 |
 | Total | 17 | 17 |
 
 The two new scenarios with a low rate were run with 40 seeds each. They had it 0 and 11 times before, and 1 and 2 times after.
+
+## Two errors of the checks
+
+Neither needed a change of the product. The three seeds now pass.
+
+**72009586 lost nothing.** Temporary output in `DeletionCheck` showed each file's events at the restore, at each unlink and at the end of the run.
+
+| Time | Observation |
+| --- | --- |
+| Just before the restore | The store served all events of the three reported files (4, 5 and 4 events). |
+| 19 and 29 ms after it | Nodes 0 and 1 unlinked them. The scenario delays the store by 79 ms. Each node kept a later file with the same events (41 and 52 events in all). |
+| The end of the run | The store served every event of all 12 remaining files. |
+
+A node cannot learn of a restore between the store's response and its unlink, and the later file exists for that case. The check read only the store at the unlink.
+It now also accepts an event that the store served before a loss of its data **and** that another outbox file on that disk has. Either alone still fails
+(`SecondFileJustifiesADeletionOnlyIfTheStoreHadItsEvents`), and so does the deletion of that other file. The time since the loss has no bound, because a pause can delay the unlink.
+
+**72003065 and 72008356 had no second disk.** One has two machines with replicas, and in the other the third is partitioned. An acknowledgement needs two disks (A3),
+so the primary was right to withhold it. The check now exempts a wait for a full disk while fewer than two machines are usable. It still fails if a third machine is usable,
+or if the wait begins after the disk has space (`FullDiskExemptsAnAcknowledgementOnlyWhileNoSecondDiskIsUsable`).
+
+## Review of 6a47aa2b
+
+An independent, model-run review of [the voters' entries after a read error](bugs/read-error-deletes-voter-entries.md) found no defect. It read the code and ran the existing tests.
+
+- A restored voter never votes, so the risk is a wrong report (O5 and O7). A run that lacks a segment's entries also lacks its id ranges. It can neither report for those voters nor write their entries.
+- A merge never replaces a newer entry. The first snapshot after it no longer names the segment, and precedes any deletion of a merged entry.
+- A corrupt snapshot or a deleted segment ends the chain, so those voters stay silent.
+- A snapshot of 746c1906 has no entry 0, and is read as before.
+- The later read treats the segment as the newest one, as an ordinary start does. So it takes a truncation of that segment for a torn tail, as such a start would.

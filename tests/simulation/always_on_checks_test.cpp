@@ -64,6 +64,21 @@ TEST(AlwaysOnChecksTest, AcknowledgementThatTakesOverTwoSecondsFailsUnlessTwoDis
   EXPECT_THAT(list_failures({}, fault + "'all_nodes' }]"), IsEmpty());
 }
 
+TEST(AlwaysOnChecksTest, FullDiskExemptsAnAcknowledgementOnlyWhileNoSecondDiskIsUsable) {
+  const std::vector<std::string> two_machines{"cluster.standby_count=1", "cluster.node_count=2"};
+  const std::string full_disk =
+      R"(fault = [{ at_s = 0, action = "disk_full", target = "standby", duration_s = )";
+  EXPECT_THAT(list_failures(two_machines, full_disk + "5 }]"), IsEmpty());
+  EXPECT_THAT(list_failures(two_machines, full_disk + R"(1 },
+      { at_s = 2, action = "slow_disk", target = "standby", duration_s = 3, delay_ms = 2500 }])"),
+              Contains(HasSubstr("was not acknowledged within 2 s")));
+  // The third machine is usable, but its replica loads for longer than 2 s.
+  EXPECT_THAT(list_failures({"cluster.standby_count=1", "cluster.node_count=3", "warmup_s=8",
+                             "match.extra_load_cost_ms=4000"},
+                            full_disk + "5 }]"),
+              Contains(HasSubstr("was not acknowledged within 2 s")));
+}
+
 TEST(AlwaysOnChecksTest, MatchThatEndsWhileItHasNoClientIsNoFailure) {
   EXPECT_THAT(list_failures({"duration_s=120", "match.player_count=1", "world.match_duration_s=3",
                              "players.churn_per_minute=120"}),

@@ -140,6 +140,35 @@ TEST_F(FinishedMatchCheckTest, AcknowledgementThatTheStoreLacksJustifiesNoDeleti
   EXPECT_THAT(deletions.list_failures(players), ElementsAre(HasSubstr("was deleted")));
 }
 
+TEST_F(FinishedMatchCheckTest, SecondFileJustifiesADeletionOnlyIfTheStoreHadItsEvents) {
+  const Bytes backup = cluster.get_store().get_data().create_backup();
+  end_match();
+  MemoryFileSystem& disk = cluster.get_node(0).get_disk();
+  OutboxFile file = list_outbox_files(disk)->at(0);
+  Bytes bytes;
+  ASSERT_TRUE(disk.read_file(file.get_name(), 0, 1 << 20, bytes).is_ok());
+  for (int count = 0; count < 2; ++count) {
+    ++file.replica_id;
+    ASSERT_TRUE((*disk.create_log_file(file.get_name()))->append(bytes).is_ok());
+  }
+  DeletionCheck deletions(cluster, backend.get_histories());
+  deletions.record_stored_events();
+  cluster.get_store().get_data().restore_backup(backup);
+  remove_copy(0);
+  EXPECT_EQ(deletions.get_deletion_count(), 1U);
+  EXPECT_THAT(deletions.list_failures(players), IsEmpty());
+  // This is the only file of node 1.
+  remove_copy(1);
+  EXPECT_THAT(deletions.list_failures(players), ElementsAre(HasSubstr("node-1/journal")));
+
+  // For this check the store has never had the events.
+  DeletionCheck later_deletions(cluster, backend.get_histories());
+  later_deletions.record_stored_events();
+  remove_copy(0);
+  EXPECT_EQ(list_outbox_files(disk)->size(), 1U);
+  EXPECT_THAT(later_deletions.list_failures(players), ElementsAre(HasSubstr("node-0/journal")));
+}
+
 TEST_F(FinishedMatchCheckTest, SecondRecordOfARevisionAndChangedOutcomeAreViolations) {
   end_match();
   InvariantMonitor& monitor = cluster.get_monitor();

@@ -56,6 +56,20 @@ bool delays_acknowledgements(const Fault& fault, const Scenario& /*scenario*/) {
   return fault.action == FaultAction::kSlowDisk && fault.delay_ms >= 900;
 }
 
+bool fills_disk(const Fault& fault, const Scenario& /*scenario*/) {
+  return fault.action == FaultAction::kDiskFull;
+}
+
+// True if an acknowledgement needed a full disk during `interval`, and no machine could replace it.
+bool had_irreplaceable_full_disk(const RunState& state, const TrackedMatch& match,
+                                 const TimeInterval& interval) {
+  return count_usable_machines(state, interval) <
+             std::min(state.scenario.cluster.get_machine_count(), 2) &&
+         (had_primary_fault(state, match, interval, fills_disk) ||
+          had_fault_of_required_standby(state, match, interval, fills_disk) ||
+          exceeds_tolerance(state, match, interval, fills_disk));
+}
+
 // Token expiry compares the wall clocks of two nodes.
 bool was_token_refused_for_clock_jump(const RunState& state, const Incident& incident) {
   const bool is_expiry_error =
@@ -178,7 +192,8 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
       return false;
     case Incident::Kind::kAcknowledgementMissed:
       return !state.options.has_simulated_disks ||
-             exceeds_tolerance(state, match, interval, delays_acknowledgements);
+             exceeds_tolerance(state, match, interval, delays_acknowledgements) ||
+             had_irreplaceable_full_disk(state, match, interval);
     case Incident::Kind::kUnresolved:
       return state.options.allows_aborts ||
              had_no_quorum(state, match, extend_start(interval, kRecoveryTime)) ||

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <set>
-
 #include "journal/outbox_file.h"
 #include "scenario/check/content_hash.h"
 #include "store/sql_transaction.h"
@@ -16,6 +14,16 @@ Result<MatchExport> export_file(const FileSystem& disk, const std::string& name)
   const Result<ArchiveReader> reader = ArchiveReader::open(disk, name);
   TICKWIRE_RETURN_IF_ERROR(reader);
   return export_archive(*reader);
+}
+
+std::vector<std::string> list_outbox_names(const FileSystem& disk) {
+  std::vector<std::string> names;
+  if (const Result<std::vector<OutboxFile>> files = list_outbox_files(disk); files.is_ok()) {
+    for (const OutboxFile& file : *files) {
+      names.push_back(file.get_name());
+    }
+  }
+  return names;
 }
 
 std::optional<std::uint64_t> find_event_hash(const EventLog& events, EventSequence sequence) {
@@ -84,31 +92,63 @@ void DeletionCheck::observe_disk(int node_index) {
   disk.set_unlink_observer(std::bind_front(&DeletionCheck::handle_unlink, this, std::cref(disk)));
 }
 
-void DeletionCheck::handle_unlink(const FileSystem& disk, const std::string& name,
-                                  const std::string& replacement_name) {
-  if (!parse_outbox_name(name)) {
-    return;
+void DeletionCheck::record_stored_events() {
+  for (int index = 0; index < cluster_.get_node_count(); ++index) {
+    const FileSystem& disk = cluster_.get_node(index).get_disk();
+    for (const std::string& name : list_outbox_names(disk)) {
+      std::optional<Deletion> deletion = read_deletion(disk, name);
+      if (!deletion) {
+        continue;
+      }
+      const auto events = deletion->events;
+      remove_stored_events(*deletion);
+      for (const auto& [sequence, event] : events) {
+        if (!deletion->events.contains(sequence)) {
+          formerly_stored_events_.emplace(deletion->summary.identity.incarnation, sequence,
+                                          event.hash);
+        }
+      }
+    }
   }
+}
+
+// Returns a Deletion with every event of the file `name`, or nullopt if none can be saved.
+std::optional<DeletionCheck::Deletion> DeletionCheck::read_deletion(const FileSystem& disk,
+                                                                    const std::string& name) const {
   const Result<MatchExport> copy = export_file(disk, name);
   // The events of tick 0 are saved only together with tick 1.
   if (!copy.is_ok() || copy->summary.position.tick == 0) {
-    return;
+    return std::nullopt;
   }
-  Deletion& deletion =
-      deletions_.emplace_back(Deletion{cluster_.get_time(), disk.get_path(name), copy->summary});
-  const Result<MatchExport> replacement = export_file(disk, replacement_name);
-  const bool is_replaced =
-      replacement.is_ok() && are_of_same_match(replacement->summary, copy->summary);
+  Deletion deletion{cluster_.get_time(), disk.get_path(name), copy->summary};
   const EventLog& events = copy->events;
   for (auto sequence = events.get_first_sequence(); sequence < events.get_next_sequence();
        ++sequence) {
-    const std::uint64_t hash = *find_event_hash(events, sequence);
-    if (!is_replaced || find_event_hash(replacement->events, sequence) != hash) {
-      deletion.events[sequence] = {events.get_event(sequence).tick, hash};
-    }
+    deletion.events[sequence] = {events.get_event(sequence).tick,
+                                 *find_event_hash(events, sequence)};
+  }
+  return deletion;
+}
+
+void DeletionCheck::handle_unlink(const FileSystem& disk, const std::string& name,
+                                  const std::string& replacement_name) {
+  std::optional<Deletion> unlinked =
+      parse_outbox_name(name) ? read_deletion(disk, name) : std::nullopt;
+  if (!unlinked) {
+    return;
+  }
+  Deletion& deletion = deletions_.emplace_back(std::move(*unlinked));
+  if (const Result<MatchExport> replacement = export_file(disk, replacement_name);
+      replacement.is_ok() && are_of_same_match(replacement->summary, deletion.summary)) {
+    std::erase_if(deletion.events, [&](const auto& entry) {
+      return find_event_hash(replacement->events, entry.first) == entry.second.hash;
+    });
   }
   remove_acknowledged_events(deletion);
   remove_stored_events(deletion);
+  if (!deletion.events.empty()) {
+    remove_retained_events(deletion, disk, name);
+  }
   if (!deletion.events.empty()) {
     separate_unserved_events(deletion);
   }
@@ -152,6 +192,24 @@ void DeletionCheck::remove_stored_events(Deletion& deletion) const {
       deletion.remove_event(event.sequence, hash_event(event.tick, event.type, event.payload));
     }
     next = deletion.events.upper_bound(first_sequence);
+  }
+}
+
+// Removes the events that the store has lost, if a file other than `name` on `disk` has them.
+void DeletionCheck::remove_retained_events(Deletion& deletion, const FileSystem& disk,
+                                           const std::string& name) const {
+  for (const std::string& other_name : list_outbox_names(disk)) {
+    const Result<MatchExport> other = export_file(disk, other_name);
+    if (other_name == name || !other.is_ok() ||
+        !are_of_same_match(other->summary, deletion.summary)) {
+      continue;
+    }
+    std::erase_if(deletion.events, [&](const auto& entry) {
+      const auto& [sequence, event] = entry;
+      return find_event_hash(other->events, sequence) == event.hash &&
+             formerly_stored_events_.contains(
+                 {deletion.summary.identity.incarnation, sequence, event.hash});
+    });
   }
 }
 

@@ -296,10 +296,10 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     write_trace(action < FaultAction::kEndMatch ? "store" : "backend", to_string(action));
     MemoryStore& store = cluster_.get_store().get_data();
     if (action == FaultAction::kDeleteRecord) {
-      losses_.store_loss_times.push_back(get_time());
+      record_store_loss();
       store.delete_match(match_id);
     } else if (action == FaultAction::kDeleteAllKeys) {
-      losses_.store_loss_times.push_back(get_time());
+      record_store_loss();
       store.clear();
     } else if (action == FaultAction::kRestoreStore) {
       run_during_scenario(end_time,
@@ -325,8 +325,16 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
 
   void restore_store(const Bytes& backup) {
     write_trace("store", "the backup is restored");
+    record_store_loss();
     cluster_.get_store().get_data().restore_backup(backup);
+  }
+
+  // Call it before the store loses the data.
+  void record_store_loss() {
     losses_.store_loss_times.push_back(get_time());
+    if (deletion_check_) {
+      deletion_check_->record_stored_events();
+    }
   }
 
   Result<std::unique_ptr<PlayerSocket>> open_socket() override { return cluster_.open_socket(); }
