@@ -418,3 +418,4 @@
 - [A result kept may_lack_events after an abort before a new primary's first frame](abort-before-first-frame.md)
 - [With a distant store, matches became unresolved eight at a time](unresolved-reports-overflow-queue.md)
 - [A broadcast ends one segment early at a standby that is cut off](broadcast-ends-early-at-cut-off-standby.md)
+- [A broadcast ended early after its replicas' nodes restarted](broadcast-ends-early-after-restarts.md)

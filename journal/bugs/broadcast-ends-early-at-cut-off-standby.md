@@ -20,6 +20,4 @@ A shorter timeout needs the match's delay, which the record lacks.
 `EndsAfterAnAbortThatLeavesOneReplica` demanded the survivor's unfounded answer. Two tests with the same faults replace it:
 `AbortThatLeavesOneReplicaEndsOnceTheOtherNodesAnswer` and `AbortThatLeavesOneReplicaEndsOnceEverySegmentHasExpired`.
 
-**Still open.** Segments are only in memory, and a restarted node's empty list counts as an answer. If all replicas' nodes with the last segments restart, they report
-the end in place of those segments, of which a cache or another node may have a copy. No fix was tried: an empty list is also the answer after an expiry.
-`BroadcastKnownIssueTest.RestartOfEveryReplicaWithTheLastSegmentCausesNoEarlyEnd` is expected to fail.
+**Remaining.** A restarted node's empty list still counted as an answer. [A later fix](broadcast-ends-early-after-restarts.md) changed that, and replaced the first of those two tests.

@@ -196,7 +196,7 @@ TEST_P(BroadcastTest, CordonedNodesServeTheSegmentsOfAnAbortedMatchBeforeTheyExi
   EXPECT_FALSE(cluster->find_node(members[0].worker.node).is_running());
 }
 
-TEST_P(BroadcastTest, AbortThatLeavesOneReplicaEndsOnceTheOtherNodesAnswer) {
+TEST_P(BroadcastTest, AbortThatLeavesOneReplicaDoesNotEndWhenTheOtherNodesRestart) {
   start_match(0);
   cluster->run_for(5s);
   const MatchConfig record = cluster->get_record("m").config;
@@ -208,9 +208,11 @@ TEST_P(BroadcastTest, AbortThatLeavesOneReplicaEndsOnceTheOtherNodesAnswer) {
   EXPECT_EQ(read_segment(2).outcome, Outcome::kUnavailable);
   cluster->find_node(record.standbys.at(0).worker.node).restart();
   cluster->run_for(5s);
-  EXPECT_EQ(read_segment(2).outcome, Outcome::kPending);
+  EXPECT_EQ(read_segment(2).outcome, Outcome::kUnavailable);
   cluster->find_node(record.primary.worker.node).restart();
   cluster->run_for(5s);
+  EXPECT_EQ(read_segment(2).outcome, Outcome::kUnavailable);
+  cluster->run_for(std::chrono::seconds(kMaxBroadcastDelaySeconds) + kSegmentRetention);
   EXPECT_EQ(read_segment(2).outcome, Outcome::kEnded);
 }
 
@@ -306,6 +308,56 @@ TEST_P(BroadcastTest, StandbyThatAbortsWithAShorterLogReportsNoEarlyEnd) {
   ASSERT_EQ(read_segment(1, holder_node).outcome, Outcome::kFound);
   EXPECT_EQ(read_segment(1, aborting_node).outcome, Outcome::kUnavailable);
   EXPECT_EQ(read_segment(1).outcome, Outcome::kUnavailable);
+  // A cache may have segment 1, which both of its holders now lose.
+  holder_node.kill();
+  holder_node.set_conditions({});
+  holder_node.restart();
+  cluster->find_node(record.primary.worker.node).restart();
+  cluster->run_for(10s);
+  EXPECT_EQ(read_segment(1, aborting_node).outcome, Outcome::kUnavailable);
+}
+
+TEST_P(BroadcastTest, RestartOfEveryReplicaWithTheLastSegmentCausesNoEarlyEnd) {
+  start_match(0);
+  const MatchConfig record = cluster->get_record("m").config;
+  cluster->run_for(1s);
+  call<AppliedTick>(EndMatchRequest{"m"}, other_node_index);
+  ASSERT_EQ(read_segment(0).outcome, Outcome::kFound);
+  for (const ReplicaEndpoint& member : get_members(record)) {
+    cluster->find_node(member.worker.node).kill();
+    cluster->find_node(member.worker.node).restart();
+  }
+  cluster->run_for(10s);
+  ASSERT_EQ(read_segment(0).outcome, Outcome::kFound);
+  SimulatedNode& node = cluster->find_node(record.primary.worker.node);
+  EXPECT_EQ(read_segment(0, node).outcome, Outcome::kUnavailable);
+  cluster->run_for(std::chrono::seconds(kMaxBroadcastDelaySeconds) + kSegmentRetention);
+  EXPECT_EQ(read_segment(0, node).outcome, Outcome::kEnded);
+}
+
+TEST_P(BroadcastTest, RestartOfOneReplicaDoesNotDelayTheEnd) {
+  const GameDefinition original_game = game;
+  for (const ControlRequest& request :
+       {ControlRequest(EndMatchRequest{"m"}), ControlRequest(AbortMatchRequest{"m"})}) {
+    for (const auto& [standby_count, member_index] : {std::pair(1, 0), {1, 1}, {2, 0}, {2, 1}}) {
+      SCOPED_TRACE(fmt::format("request {}, standby_count {}, member_index {}", request.index(),
+                               standby_count, member_index));
+      players.clear();
+      game = original_game;
+      start_match(0, /*node_count=*/4, standby_count);
+      const ReplicaEndpoint member = get_members(cluster->get_record("m").config).at(member_index);
+      cluster->run_for(start_time + kBroadcastSegmentDuration + 1s - cluster->get_time());
+      call<AppliedTick>(request, other_node_index);
+      cluster->run_for(1s);
+      SimulatedNode& node = cluster->find_node(member.worker.node);
+      node.kill();
+      node.restart();
+      cluster->run_for(5s);
+      EXPECT_EQ(read_segment(0, node).outcome, Outcome::kFound);
+      EXPECT_EQ(read_segment(2, node).outcome, Outcome::kEnded);
+      EXPECT_EQ(read_segment(2).outcome, Outcome::kEnded);
+    }
+  }
 }
 
 TEST_P(BroadcastTest, EndsAfterAnAbortThatLeavesOnlyThePrimary) {
@@ -335,22 +387,6 @@ TEST_P(BroadcastTest, OldSegmentsExpireAndAnAbortEndsTheBroadcast) {
 INSTANTIATE_TEST_SUITE_P(FrameKinds, BroadcastTest, testing::Bool());
 
 using BroadcastKnownIssueTest = BroadcastTest;
-
-TEST_P(BroadcastKnownIssueTest, RestartOfEveryReplicaWithTheLastSegmentCausesNoEarlyEnd) {
-  start_match(0);
-  const MatchConfig record = cluster->get_record("m").config;
-  cluster->run_for(1s);
-  call<AppliedTick>(EndMatchRequest{"m"}, other_node_index);
-  ASSERT_EQ(read_segment(0).outcome, Outcome::kFound);
-  for (const ReplicaEndpoint& member : get_members(record)) {
-    cluster->find_node(member.worker.node).kill();
-    cluster->find_node(member.worker.node).restart();
-  }
-  cluster->run_for(10s);
-  ASSERT_EQ(read_segment(0).outcome, Outcome::kFound);
-  const Outcome outcome = read_segment(0, cluster->find_node(record.primary.worker.node)).outcome;
-  expect_known_failure([&] { EXPECT_NE(outcome, Outcome::kEnded); });
-}
 
 TEST_P(BroadcastKnownIssueTest, SegmentSurvivesTwoTakeoversWithOneStandby) {
   start_match(0, /*node_count=*/6, /*standby_count=*/1);

@@ -15,6 +15,12 @@ constexpr Duration kLastSegmentTimeout = 5s;
 constexpr Duration kMaxBroadcastOverhang =
     kLastSegmentTimeout + std::chrono::seconds(kMaxBroadcastDelaySeconds) + kSegmentRetention;
 
+enum class MemberAnswer : std::uint8_t {
+  kNone,
+  kRestarted,  // From another run of the node than the replica's, which lacks that run's segments.
+  kOriginalRun,
+};
+
 }  // namespace
 
 void SegmentFetcher::fetch_catalog(const BroadcastId& broadcast,
@@ -54,40 +60,55 @@ void SegmentFetcher::query_replicas(const BroadcastId& broadcast, const MatchCon
   });
   // A list's delays count from its arrival, and not from that of the last one.
   const auto catalog = std::make_shared<SegmentCatalog>();
-  const auto query_member = [&](const ReplicaEndpoint& member, const Callback<bool>& respond) {
+  const auto query_member = [&](const ReplicaEndpoint& member,
+                                const Callback<MemberAnswer>& respond) {
     const NodeRecord* const node = context_.nodes->find_node(member.worker.node);
-    if (node == nullptr || node->get_name() == context_.options.endpoint.node) {
-      respond(node != nullptr);
+    if (node == nullptr) {
+      respond(MemberAnswer::kNone);
+      return;
+    }
+    const MemberAnswer answer =
+        node->has_worker(member.worker.id) ? MemberAnswer::kOriginalRun : MemberAnswer::kRestarted;
+    if (node->get_name() == context_.options.endpoint.node) {
+      // The list may still have this node's previous run.
+      respond(node->has_worker(context_.options.endpoint.id) ? answer : MemberAnswer::kRestarted);
       return;
     }
     context_.rpc.call(node->control_plane, ListSegmentsRequest{broadcast}, {kCallTimeout},
-                      [this, catalog, holder = node->control_plane,
+                      [this, catalog, holder = node->control_plane, answer,
                        respond](const Result<std::vector<ListedSegment>>& reply) {
                         if (reply.is_ok()) {
                           add_segments(*catalog, *reply, &holder);
                         }
-                        respond(reply.is_ok());
+                        respond(reply.is_ok() ? answer : MemberAnswer::kNone);
                       });
   };
-  scatter_gather<bool>(members, query_member, [=, this](const GatheredReplies<bool>& answers) {
-    const std::ptrdiff_t answer_count = std::ranges::count(answers, std::optional(true));
+  const auto handle_answers = [=, this](const GatheredReplies<MemberAnswer>& answers) {
+    const std::ptrdiff_t original_count =
+        std::ranges::count(answers, std::optional(MemberAnswer::kOriginalRun));
+    const std::ptrdiff_t answer_count =
+        original_count + std::ranges::count(answers, std::optional(MemberAnswer::kRestarted));
+    const bool has_primary = answers.front() == MemberAnswer::kOriginalRun;
+    // The last saved tick may be only on the primary and any one standby.
+    const bool has_all_standbys = original_count > 0 && original_count >= std::ssize(answers) - 1;
+    const bool may_lack_end = record.is_final() && !has_primary && !has_all_standbys;
     catalog->is_complete = answer_count == std::ssize(answers);
-    catalog->has_majority = 2 * answer_count > std::ssize(answers);
+    catalog->has_majority = 2 * answer_count > std::ssize(answers) && !may_lack_end;
     // A finished match often has replicas that never answer, and a listed standby may have missed
     // its last ticks. The last segment of an ended match is marked. A primary that has stated the
     // saved tick of its abort has every segment. After any other abort, each replica may be the
     // only one that knows that a segment is saved, and `min_tick` is no upper bound.
     const bool has_holder =
         !catalog->segments.empty() || (is_member && !store_.list_segments(broadcast).empty());
-    const bool has_primary = answers.front().value_or(false);
     const bool knows_aborted_end =
         record.phase == MatchPhase::kAborted && has_holder && has_primary;
     const bool has_required_answers = read_final_saved_tick(record)
                                           ? catalog->has_majority || knows_aborted_end
-                                          : catalog->is_complete;
+                                          : original_count == std::ssize(answers);
     catalog->is_match_over = time_since_end > kLastSegmentTimeout && has_required_answers;
     finish_search(broadcast, std::move(*catalog));
-  });
+  };
+  scatter_gather<MemberAnswer>(members, query_member, handle_answers);
 }
 
 // The time in transit only adds to a delay, and no two clocks are compared.
