@@ -158,6 +158,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A server API for engines](server-c-api.md)
 - [Recovery of a busy cluster from a short fault](overload-recovery.md)
 - [Shedding only what the CPU time requires](overload-control.md)
+- [Recovery from a short fault, at each load](load-map.md)
+- [The release against earlier versions](release-0.5-measurements.md)
 
 ## Testing and packaging
 
