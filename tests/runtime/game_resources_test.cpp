@@ -220,13 +220,17 @@ TEST_F(GameResourcesTest, WaitOfALateRequestExcludesTheSleepBeforeAThreadWakes) 
     return !process->poll_response({}) && *shared_value != 0 &&
            list_runnable_threads(*shared_value).empty();
   }));
-  process->lower_priority();
-  std::this_thread::sleep_for(300ms);
+  // Like a node, this calls only `lower_priority` before the timeout.
+  const TimePoint start_time = read_monotonic_clock();
+  for (int sample_index = 0; sample_index < 100; ++sample_index) {
+    std::this_thread::sleep_for(10ms);
+    process->lower_priority();
+  }
   const TimePoint check_time = read_monotonic_clock();
-  const Duration earlier_wait = process->read_cpu_wait();  // A sanitizer's thread may be runnable.
   wakeup.notify();
   ASSERT_TRUE(wait_until([&] { return *shared_value == 0; }));
-  const Duration wait = process->read_cpu_wait() - earlier_wait;
+  // A sanitizer's thread may be runnable in some of the samples.
+  const Duration wait = process->read_cpu_wait() - (check_time - start_time) / 2;
   EXPECT_LE(wait, read_monotonic_clock() - check_time);
 }
 
