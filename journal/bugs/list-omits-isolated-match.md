@@ -27,4 +27,9 @@ stop creations in a long outage of the store as soon as one node is down. This o
 
 A member also forgets its records when it restarts, and the oldest beyond 65,536. A list then omits such a match if its voters are silent and have not reported it.
 
+The committee is also computed anew for each list, so an added node answers without the earlier records. An independent, model-run review showed that on real processes (one run each).
+Two of three machines confirmed a creation without the store, and their nodes were paused. A list gave 503, but 200 without the match once a further node ran on one of those machines,
+or on two new ones. The first variant is the cost of [accepting any node of a machine](list-needs-first-node-of-machine.md), and before that it needed a node with a lower name.
+No fix was tried. A new member would have to copy the records of a quorum before it answers.
+
 **Tests.** `IsolatedCreationTest`, and `ListKnownIssueTest` for the open part. With the fix, the two real runs gave 503 for the creation and for the list respectively.

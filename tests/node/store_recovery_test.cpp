@@ -470,6 +470,25 @@ TEST_F(ListKnownIssueTest, ListOmitsNoMatchOfAMajorityThatIsIsolatedForOverTenMi
   });
 }
 
+// Node 1 answers for its machine, but was no member when that machine confirmed the creation.
+TEST_F(ListKnownIssueTest, ListOmitsNoMatchOfAnIsolatedMajorityAfterANodeIsAdded) {
+  start_cluster({.cluster = {.node_count = 6, .nodes_per_machine = 2}});
+  cluster->get_node(1).kill();
+  cluster->run_for(12min);
+  for (const int index : {0, 2, 3}) {
+    cluster->get_node(index).set_conditions({.is_partitioned = true});
+  }
+  cluster->run_for(10s);
+  ASSERT_THAT(create_generated_match(), is_success());
+  ASSERT_THAT(get_error(ListMatchesRequest{}, 4), is_error(StatusCode::kUnavailable, "majority"));
+  cluster->get_node(1).restart();
+  cluster->run_for(10s);
+  const ControlResponse response = cluster->call_node(4, ListMatchesRequest{});
+  expect_known_failure([&] {
+    EXPECT_TRUE(!response.status.is_ok() || !std::get<MatchPage>(response.body).matches.empty());
+  });
+}
+
 TEST_F(StoreRecoveryTest, ListAfterAnOutageHasEveryConfirmedMatch) {
   for (const int node_count : {3, 40}) {
     start_nodes(node_count);
