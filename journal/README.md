@@ -102,6 +102,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Waivers, skipped tests and reclassified bugs](test-changes/waivers.md)
 - [The review of the clients, the game processes and the checker](test-changes/clients-and-checker.md)
 - [The last changed tests of replication and the voters, and the claims that no design avoids a bug](test-changes/last-replication-review.md)
+- [The last changes of the broadcast tests, the tests of a late tick and two checks](test-changes/last-fixes.md)
 - [Figures of earlier releases](figures-of-earlier-releases.md)
 - [One saved tick for a finished match](saved-tick.md)
 - [Round trips and timeouts of store requests](store-round-trips.md)

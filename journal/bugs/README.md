@@ -406,6 +406,7 @@
 - [Play stops if the link between the last two machines is too slow (open)](two-machines-on-a-slow-link.md)
 - [One large tick caused an endless series of takeovers](large-frame-takeover-loop.md)
 - [A large frame kept a throttled primary for seconds](large-frame-keeps-throttled-primary.md)
+- [A large frame made an only standby with a slow link take over](large-frame-promotes-slow-standby.md)
 - [A periodic pass hid a restore from its node](pass-hides-lost-heartbeat.md)
 - [A takeover listed two standbys on one machine](takeover-lists-one-machine-twice.md)
 - [A drain that only waited for a broadcast exited with status 3](drain-times-out-while-waiting.md)

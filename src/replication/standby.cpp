@@ -151,8 +151,10 @@ bool Standby::is_receiving_large_frame() const {
 }
 
 double Standby::compute_min_transfer_rate() const {
-  if (state_.log.get_last_tick() <=
-      state_.config.min_tick + state_.count_ticks(kLargeFrameRetryTime)) {
+  // An only standby may have the slow link itself, and its primary soon replaces it.
+  if (state_.config.standbys.size() < 2 ||
+      state_.log.get_last_tick() <=
+          state_.config.min_tick + state_.count_ticks(kLargeFrameRetryTime)) {
     return kMinLargeFrameBytesPerSecond;
   }
   return std::max(

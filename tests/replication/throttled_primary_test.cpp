@@ -84,9 +84,9 @@ TEST(LargeFrameTest, TransferThatOutlastsTheStallTimeoutCausesNoTakeover) {
 }
 
 TEST(LargeFrameTest, TransferOfUnderASecondCausesNoTakeoverLateInATerm) {
-  RunningMatch match({.standby_count = 1});
+  RunningMatch match;
   match.run_for(2s);
-  limit_egress(match, 4e6);
+  limit_egress(match, 8e6);
   match.next_frame_padding_bytes = 2'000'000;
   match.run_for(2s);
   EXPECT_GT(match.max_release_gap, 400ms);
@@ -94,17 +94,39 @@ TEST(LargeFrameTest, TransferOfUnderASecondCausesNoTakeoverLateInATerm) {
 }
 
 TEST(LargeFrameTest, ThrottledPrimaryIsReplacedIfTheTransferWouldTakeSeconds) {
-  for (const int standby_count : {1, 2}) {
-    RunningMatch match({.standby_count = standby_count});
-    match.run_for(2s);
-    limit_egress(match, 7e5);
-    match.next_frame_padding_bytes = 2'000'000;
-    EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 1s)) << standby_count;
-  }
+  RunningMatch match;
+  match.run_for(2s);
+  limit_egress(match, 7e5);
+  match.next_frame_padding_bytes = 2'000'000;
+  EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 1s));
+}
+
+TEST(LargeFrameTest, PlayWithOneStandbyResumesWithinTwoSecondsIfThePrimaryIsThrottled) {
+  RunningMatch match({.standby_count = 1});
+  match.run_for(2s);
+  limit_egress(match, 7e5);
+  match.next_frame_padding_bytes = 2'000'000;
+  match.run_for(6s);
+  EXPECT_LT(match.max_release_gap, 2s);
+  EXPECT_TRUE(match.wait_until_steady());
+}
+
+TEST(LargeFrameTest, OnlyStandbyWithASlowLinkDoesNotTakeOver) {
+  RunningMatch match({.standby_count = 1});
+  match.run_for(2s);
+  limit_egress(match, 7e5);
+  match.message_hook = [standby_id = match.config.standbys[0].id, limit_hook = match.message_hook](
+                           const ReplicaCluster::Host& sender, const ReplicaEndpoint& receiver,
+                           Bytes& bytes) {
+    return receiver.id != standby_id || limit_hook(sender, receiver, bytes);
+  };
+  match.next_frame_padding_bytes = 2'000'000;
+  EXPECT_FALSE(match.wait_for_event(kPrimaryChanged, 6s));
+  EXPECT_LT(match.max_release_gap, 2s);
 }
 
 TEST(LargeFrameTest, SuccessorThatRepeatsTheFrameMayTakeSeconds) {
-  RunningMatch match({.standby_count = 1});
+  RunningMatch match;
   match.run_for(2s);
   limit_egress(match, 7e5, match.machines.size());
   match.next_frame_padding_bytes = 2'000'000;
@@ -114,6 +136,7 @@ TEST(LargeFrameTest, SuccessorThatRepeatsTheFrameMayTakeSeconds) {
   match.next_frame_padding_bytes = 2'000'000;
   EXPECT_FALSE(match.wait_for_event(kTakeoverStarted, 8s));
   EXPECT_GT(match.max_release_gap, 2s);
+  match.are_workers_full = false;
   EXPECT_TRUE(match.wait_until_steady());
 }
 
