@@ -47,6 +47,27 @@ On the 10,000 new seeds from 72000000, the count did not change. The second colu
 
 The two new scenarios with a low rate were run with 40 seeds each. They had it 0 and 11 times before, and 1 and 2 times after.
 
+## The release's sweep
+
+At bf2a8ee5, 185 of the 100,000 seeds from 90000000 fail. They had 728,058 faults and 147,407 changes of primary, and checked 89 million inputs, 32 million events and 80 million views
+without a violation. The rows classify the minimized files. Only 90023218 was traced.
+
+| First failure | Seeds |
+| --- | --- |
+| A late resumption, with a slow load | 113 |
+| A late resumption, without one | 11 |
+| Under 20 snapshots in a second | 22 |
+| A request without an outcome, with a loss of the store's rows | 19 |
+| The same without one | 2 |
+| No match is created | 9 |
+| An abort of a game that wrongly declares determinism | 4 |
+| A disconnect (90041764, 90062975) | 2 |
+| A match that does not end (90071101, 90096381) | 2 |
+| A late acknowledgement of inputs, with a full disk and a slow load (90097670) | 1 |
+
+The files of the four aborts and of the two matches that do not end also fail at 0076fc84. Those of the two disconnects and of 90049095, a join without an outcome, pass there.
+A minimized file depends on exact timing, so that neither shows nor excludes a regression.
+
 ## Two errors of the checks
 
 Neither needed a change of the product. The three seeds now pass.

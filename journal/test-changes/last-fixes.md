@@ -24,3 +24,5 @@ No other model has reviewed these.
 | `ThrottledPrimaryIsReplacedIfTheTransferWouldTakeSeconds` | With one standby, it demanded a takeover within 1 s, which is the regression if the standby has the slow link. That case is now `PlayWithOneStandbyResumesWithinTwoSecondsIfThePrimaryIsThrottled`, with the same fault and the promised 2 s. |
 | `TransferOfUnderASecondCausesNoTakeoverLateInATerm` | Two standbys, because the time limit now applies only then. The link has twice the rate for the two copies. |
 | `SuccessorThatRepeatsTheFrameMayTakeSeconds` | Two standbys, for the same reason. The workers have room again before the last assertion. A mutant without the exception for a successor fails it. |
+
+A further model-run reading accepted the test that 8baa1225 replaced. It has the same faults, and the 204 that it demanded after two restarts can be false.
